@@ -44,8 +44,8 @@ class Handle:
     """A call that is bound to its step. It goes on, and keeps its arrays, if this is dropped.
 
     Leave the arrays alone until it is done. Once a wait has failed they are yours again, and
-    nothing is written to them until somebody waits once more. Until then no later call of the
-    group succeeds.
+    nothing is written to them until somebody waits once more. Until then the group takes no new
+    call, and completes no later one.
     """
 
     def __init__(self, native: _native.Handle, rescue: Rescue | None = None) -> None:

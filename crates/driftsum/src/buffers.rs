@@ -78,8 +78,6 @@ pub(crate) struct Buffers {
     /// The checksums of that much, and how many of them the agent has been given.
     prefixes: Prefixes,
     declared: usize,
-    /// The agent is told of none of the input for now.
-    pub is_withheld: bool,
     /// The schedule for copying the input. `None` means that all of it is due at once.
     pub pace: Option<Pace>,
     /// How much of the result has come, whether or not it could be copied early.
@@ -115,7 +113,6 @@ impl Buffers {
             filled: 0,
             prefixes: Prefixes::default(),
             declared: 0,
-            is_withheld: false,
             pace,
             heard,
             output,
@@ -171,10 +168,7 @@ impl Buffers {
 
     /// What the agent must be told, and how much of the input it may read.
     pub fn manifest(&mut self, output_bytes: usize) -> (Manifest, u64) {
-        let (prefixes, filled) = match self.is_withheld {
-            true => (Vec::new(), 0),
-            false => (self.prefixes.0[self.declared..].to_vec(), self.filled as u64),
-        };
+        let (prefixes, filled) = (self.prefixes.0[self.declared..].to_vec(), self.filled as u64);
         self.declared += prefixes.len();
         let is_programs_array = matches!(self.input, Input::Lent(_));
         let array = self.in_place.as_ref().map(|it| it.array.bytes.span());

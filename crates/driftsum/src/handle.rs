@@ -14,8 +14,8 @@ use crate::{Element, Error, ErrorKind, Region, Report, Result};
 
 /// A call that is bound to its step. It goes on even if every handle is dropped.
 ///
-/// Once a wait has failed, nothing is written to the call's buffer until somebody waits again. Until then no later
-/// call of the group succeeds, unless this one is [given up](Handle::give_up).
+/// Once a wait has failed, nothing is written to the call's buffer until somebody waits again. Until then the group
+/// takes no new call and completes no later one, unless this one is [given up](Handle::give_up).
 #[derive(Clone)]
 pub struct Handle(Arc<Holder>);
 

@@ -14,11 +14,11 @@ Status: fixed
 
 **Cost.** As there.
 
-**A retry with a copy.** An asynchronous call with a *copy* of the array, made while the first handle lives, looks like the next bucket, and so can't be refused. It was summed again, and only its own rank got an error.
+**A retry with a copy (superseded: every new call is now refused).** An asynchronous call with a *copy* of the array, made while the first handle lives, looks like the next bucket, and so can't be refused. It was summed again, and only its own rank got an error.
 Now a call of an unclaimed one's size takes its step, but the agent may read none of its input (`Withheld`, in `client/unclaimed.rs`). The input goes out once the program waits for the first call again, or after an eighth of `patience`, at most 2 s.
 A wait for the new call stops that clock, and raises `ConfigError` as before. The peers then get no sum with that input.
 Sizes are compared and not bytes, since a retry may have computed its gradient anew. Attempts need none of this: they can't commit without their unclaimed calls.
 
 That costs a right program a delay of at most that eighth, and only if it posts a bucket after a failed wait and then turns to other work. The tests are `tests/reproducers/datapath/asynchronous_retry_with_a_copy_is_summed_again.py`, `test_a_call_like_an_unclaimed_one_is_held_up_but_never_stalls`, and two in `client/tests/unclaimed.rs`.
 
-**What is left.** [A retry that is waited for only later](../open/D4-a-retry-that-is-waited-for-late.md).
+**What was left.** [A retry that is waited for only later](D4-a-retry-that-is-waited-for-late.md).

@@ -659,3 +659,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [After a fault between loops, the job forgot a flag that was set beside `stop()`](LT1-a-fault-between-loops-forgets-a-stops-flag.md)
 - [Rank 0's replacement counted a donor's part of a persistent metric again](LT2-rank-0-counts-a-donors-metric-again.md)
 - [`wait()` succeeded with no sum in the array, after a late callback](a-late-callback-takes-the-array-back.md)
+- [After a `Timeout`, a retry with a copy that is waited for only later is summed again](D4-a-retry-that-is-waited-for-late.md)

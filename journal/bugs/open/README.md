@@ -51,7 +51,6 @@
 - [Under Accelerate, with `max_missing` or after `break`, a save that only rank 0 makes may be missed](F2-a-save-that-only-rank-0-makes-may-be-missed.md)
 - [Under Accelerate, a replacement that leaves out one of several equal phases goes astray](GS8-a-replacement-that-leaves-an-equal-phase-out.md)
 - [Under Accelerate, a replacement that leaves out a phase is refused if a barrier follows that phase's last save](AC5-a-replacement-that-leaves-an-ending-phase-out-is-refused.md)
-- [After a `Timeout`, a retry with a copy that is waited for only later is summed again](D4-a-retry-that-is-waited-for-late.md)
 - [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
 - [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [A forked child dies if it touches shared arrays beyond 64 MiB](X3-a-forked-child-dies-if-it-touches.md)

@@ -56,7 +56,7 @@ impl Session {
             self.changed.notify_all();
         }
         for (call, chore) in chores {
-            let is_reported = !matches!(chore, Chore::Stream { .. } | Chore::HandOver);
+            let is_reported = !matches!(chore, Chore::Stream { .. });
             Locked::unlocked(state, || self.do_chore(&call, chore));
             if is_reported {
                 let outcome = call.outcome.get().map(|it| it.as_ref().map(drop));
@@ -81,11 +81,6 @@ impl Session {
                 let parts = parts.iter().map(|it| it.start as usize..it.end as usize).collect();
                 // SAFETY: the loan keeps the result mapped.
                 return unsafe { buffers.stream(attempt, result.region, parts) };
-            }
-            Chore::HandOver => {
-                buffers.is_withheld = false;
-                self.hand_over(call, buffers);
-                return;
             }
             Chore::Withdraw => {
                 self.fill_the_rest(call, buffers);

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::unclaimed::{Line, Unclaimed, UnclaimedCall, Withheld};
+use super::unclaimed::{Line, Unclaimed, UnclaimedCall};
 use super::{Driver, Failure, Intent};
 use crate::iteration::Attempt;
 use crate::local::Completed;
@@ -22,10 +22,6 @@ use crate::{GroupId, Step, Time};
 /// Names a call among all that a client ever makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallId(u64);
-
-impl CallId {
-    pub(super) const FIRST: CallId = CallId(0);
-}
 
 /// The step that a call is bound to.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,8 +38,6 @@ pub struct Binding {
     pub made_in: Option<Attempt>,
     /// The [`Completed::host_rate`] of the sequence's last answer.
     pub host_rate: f32,
-    /// The driver takes the input as usual, but tells the agent of none of it before [`Chore::HandOver`].
-    pub is_withheld: bool,
 }
 
 impl Binding {
@@ -59,8 +53,6 @@ pub enum Chore<B> {
     /// One or more [`crate::local::Notice::Partial`]s. It is optional, and is not reported as done.
     #[allow(missing_docs)]
     Stream { attempt: u64, result: B, parts: Vec<Range<u64>> },
-    /// Let the agent read an input that was withheld, unless its incarnation has ended. It is not reported as done.
-    HandOver,
     /// Give the program its buffers back as they were, while the agent keeps the input. The call goes on.
     Withdraw,
     /// End the call with the agent's answer. After an error the buffers must be as they were.
@@ -139,7 +131,6 @@ pub(super) struct Calls<D: Driver> {
     count: u64,
     era: u64,
     unclaimed: Unclaimed,
-    withheld: Withheld,
     /// How long a wait lasts, unless it has a limit of its own.
     timeout: Duration,
     chores: Vec<(CallId, Chore<D::Output>)>,
@@ -147,8 +138,8 @@ pub(super) struct Calls<D: Driver> {
 
 impl<D: Driver> Calls<D> {
     pub fn new(timeout: Duration) -> Self {
-        let (records, unclaimed, withheld, chores) = Default::default();
-        Calls { records, count: 0, era: 0, unclaimed, withheld, timeout, chores }
+        let (records, unclaimed, chores) = Default::default();
+        Calls { records, count: 0, era: 0, unclaimed, timeout, chores }
     }
 
     pub fn new_id(&mut self) -> CallId {
@@ -204,38 +195,10 @@ impl<D: Driver> Calls<D> {
         self.records.get(&id).is_some_and(|it| it.held.is_some()) && self.held_behind(id).is_none()
     }
 
-    /// The oldest unclaimed call that keeps this one's answer back, if that has come, or if it now waits for a withheld input.
+    /// The oldest unclaimed call that keeps this one's answer back, if that has come.
     pub fn held_behind(&self, id: CallId) -> Option<&UnclaimedCall> {
-        let Record { line, ref held, .. } = **self.records.get(&id)?;
-        let is_next = |withheld: CallId| {
-            !self.records.range(..withheld).any(|(_, it)| it.line == line && it.expects_answer)
-        };
-        let is_held = held.is_some() || self.withheld.first_up_to(line, id).is_some_and(is_next);
-        is_held.then(|| self.unclaimed.ahead_of(line, id).last())?
-    }
-
-    /// Whether a new call could be a retry of an unclaimed one, with a copy of its array.
-    pub fn may_repeat(&self, group: GroupId, Intent { input_bytes, .. }: Intent) -> bool {
-        let mut ahead = self.unclaimed.ahead_of(Line { era: self.era, group }, CallId(u64::MAX));
-        input_bytes > 0 && ahead.any(|it| it.input_bytes == input_bytes)
-    }
-
-    /// Withholds a new call's input until then, or until no unclaimed call stands ahead of it.
-    pub fn withhold(&mut self, id: CallId, until: Time) {
-        self.withheld.insert(self.records[&id].line, id, until);
-    }
-
-    /// The program is after this call's result. So the inputs that it needs stay withheld at least until then.
-    pub fn withhold_longer(&mut self, id: CallId, until: Time) {
-        if let Some(record) = self.records.get(&id) {
-            self.withheld.prolong(record.line, id, until);
-        }
-    }
-
-    /// See [`Withheld::take_due`].
-    pub fn hand_over(&mut self, now: Option<Time>) {
-        let due = self.withheld.take_due(now, &self.unclaimed);
-        self.chores.extend(due.into_iter().map(|id| (id, Chore::HandOver)));
+        let record = self.records.get(&id).filter(|it| it.held.is_some())?;
+        self.unclaimed.ahead_of(record.line, id).last()
     }
 
     /// The same for a waiting call that the program polls. It also gives when a poll first found the answer kept back.
@@ -246,11 +209,13 @@ impl<D: Driver> Calls<D> {
         is_waiting.then(|| (unclaimed, *record.polled_since.get_or_insert(now)))
     }
 
-    /// An unclaimed call that forbids a new one, which could never succeed or would repeat it.
+    /// An unclaimed call that forbids a new one. An attempt can't commit without its unclaimed calls, so a retry does no harm
+    /// there, and only a call that could never succeed is forbidden.
     pub fn forbidding(&self, group: GroupId, intent: Intent) -> Option<&UnclaimedCall> {
         let ahead = self.unclaimed.ahead_of(Line { era: self.era, group }, CallId(u64::MAX));
         let is_repeated = |it: &UnclaimedCall| it.array.is_some() && it.array == intent.array;
-        ahead.filter(|it| intent.blocks || it.is_forgotten || is_repeated(it)).last()
+        let is_hopeless = |it| intent.blocks || is_repeated(it) || it.is_forgotten;
+        ahead.filter(|it| !group.is_provisional() || is_hopeless(it)).last()
     }
 
     /// The calls that have their buffers, but can't succeed before an unclaimed one does.
@@ -287,15 +252,13 @@ impl<D: Driver> Calls<D> {
     fn review_claim(&mut self, id: CallId) {
         let Some(record) = self.records.get(&id) else { return };
         let Record { line, intent, is_forgotten, binding: Binding { step, .. }, .. } = **record;
-        let Intent { array, input_bytes, .. } = intent;
         if record.status.is_told() && !record.is_given_up {
             self.unclaimed.insert(
                 line,
                 id,
-                UnclaimedCall { step, array, input_bytes, is_forgotten },
+                UnclaimedCall { step, array: intent.array, is_forgotten },
             );
         } else if self.unclaimed.remove(line, id) {
-            self.hand_over(None);
             let behind = self.records.range_mut(id..).skip(1).filter(|(_, it)| it.line == line);
             let held = behind.filter_map(|(&id, it)| Some((id, it.held.take()?)));
             for (id, answer) in Vec::from_iter(held) {
@@ -422,7 +385,6 @@ impl<D: Driver> Calls<D> {
     pub fn handle_answer(&mut self, id: CallId, answer: Result<Completed<D::Output>, Failure>) {
         let record = self.records.get_mut(&id).expect("a call is kept until its answer");
         record.expects_answer = false;
-        self.withheld.remove(record.line, id);
         let is_behind = answer.is_ok() && self.unclaimed.ahead_of(record.line, id).next().is_some();
         let is_lost = || self.unclaimed.ahead_of(record.line, id).any(|it| it.is_forgotten);
         match record.status {
@@ -462,7 +424,6 @@ impl<D: Driver> Calls<D> {
     pub fn abandon(&mut self, id: CallId, failure: Failure) {
         let record = self.records.get_mut(&id).expect("a call is kept until its answer");
         record.expects_answer = false;
-        self.withheld.remove(record.line, id);
         let failure = failure.at(record.binding.step);
         self.end(id, Chore::Abandon(failure));
         self.review_claim(id);

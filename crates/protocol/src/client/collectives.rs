@@ -15,8 +15,6 @@ use crate::{Group, GroupId, Step, Time};
 
 /// How long a call bears with an unclaimed one ahead of it, for which another thread may be about to wait again.
 const CLAIM_WITHIN: Duration = Duration::from_secs(2);
-/// An input is withheld unasked for at most `min(patience, timeout) / this`, since its rank counts as late meanwhile.
-const WITHHOLDING_SHARE: u32 = 8;
 const NOT_MADE: &str = "this call was not made, and has used no step";
 const HELD_BACK: &str = "this call's result is held back";
 
@@ -27,8 +25,6 @@ pub struct Intent {
     pub blocks: bool,
     /// The address of its input, or of its output if it gives nothing. Calls with neither, such as barriers, all have 0.
     pub array: Option<usize>,
-    /// The size of its input.
-    pub input_bytes: u64,
 }
 
 /// A call that has no step yet.
@@ -175,7 +171,6 @@ impl<D: Driver> Client<D> {
     /// The driver then sends the client's requests, and after them the call's [`Request::Call`].
     pub fn bind(
         &mut self,
-        now: Time,
         submission: Submission,
         make: impl FnOnce(Binding) -> D::Call,
     ) -> Result<D::Call, Failure> {
@@ -190,21 +185,12 @@ impl<D: Driver> Client<D> {
         }
         let id = self.calls.new_id();
         let (step, host_rate) = self.groups.push(group, (made_in, iteration), id);
-        // An attempt needs none of that: it can't commit without its unclaimed calls.
-        let is_withheld = made_in.is_none() && self.calls.may_repeat(group, intent);
-        let binding = Binding { id, group, step, iteration, made_in, host_rate, is_withheld };
+        let binding = Binding { id, group, step, iteration, made_in, host_rate };
         let call = make(binding);
         self.calls.insert(call.clone(), binding, intent, wait.deadline);
-        if is_withheld {
-            self.calls.withhold(id, now + self.withholding());
-        }
         self.blocks.handle_call(binding);
         self.standing.handle_call();
         Ok(call)
-    }
-
-    fn withholding(&self) -> Duration {
-        CLAIM_WITHIN.min(self.settings.patience.min(self.timeout) / WITHHOLDING_SHARE)
     }
 
     /// The unanswered call with this number.
@@ -241,7 +227,6 @@ impl<D: Driver> Client<D> {
         let Some(Binding { group, step, .. }) = self.calls.binding(id) else {
             return Ok(Progress::Ready(()));
         };
-        self.calls.withhold_longer(id, Time::MAX);
         let is_waiting = matches!(self.calls.status(id), Status::Waiting { .. });
         if self.calls.is_awaited(id) && (is_waiting || self.calls.is_busy(id)) {
             self.say_waiting(now);
@@ -336,11 +321,9 @@ impl<D: Driver> Client<D> {
     /// The program asks whether a wait would return at once. Polling is a way to wait.
     pub fn is_done(&mut self, now: Time, id: CallId) -> bool {
         self.say_waiting(now);
-        self.calls.withhold_longer(id, now + self.withholding());
         if let Some((unclaimed, since)) = self.calls.poll_held(now, id)
             && now >= since + CLAIM_WITHIN
         {
-            self.calls.withhold_longer(id, Time::MAX);
             self.hold_back(id, unclaimed);
         }
         let is_done = |id| match self.calls.status(id) {
@@ -462,7 +445,6 @@ impl<D: Driver> Client<D> {
         if now >= self.watched.0 {
             self.probe_watched(now);
         }
-        self.calls.hand_over(Some(now));
         let mut next = self.watched.0;
         // A program that has left a callback may be waiting for it, in a way that we can't see.
         if self.calls.any_is_promised() {

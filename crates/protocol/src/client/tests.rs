@@ -57,10 +57,6 @@ impl Rank {
         for (call, chore) in self.client.take_chores() {
             let (name, outcome) = match &chore {
                 Chore::Stream { .. } => continue,
-                Chore::HandOver => {
-                    self.chores.push((call.step, "hand over"));
-                    continue;
-                }
                 Chore::Withdraw => ("withdraw", None),
                 Chore::Release => ("release", None),
                 Chore::Deliver(answer) => ("deliver", Some(answer.as_ref().map(drop))),
@@ -119,7 +115,7 @@ impl Rank {
     fn try_call(&mut self, group: GroupId) -> Result<Binding, Failure> {
         let mut submission = self.client.begin_submission(self.now, group, None)?;
         self.finish(|client, now| client.poll_room(now, &mut submission))?;
-        self.client.bind(self.now, submission, |binding| binding)
+        self.client.bind(submission, |binding| binding)
     }
 
     fn call(&mut self) -> Binding {

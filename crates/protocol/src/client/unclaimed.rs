@@ -1,25 +1,22 @@
 //! The calls whose results the program has yet to claim, since it has heard that a wait for them failed.
 //!
 //! Such a call still counts in its step, but nothing is written to its array. If a later call of the group succeeded, the
-//! program would take that array for a sum. If it made the call anew, its input would be in two sums. So later calls
-//! stand behind an unclaimed one, until the program waits for it again or gives it up.
+//! program would take that array for a sum. So later calls stand behind an unclaimed one, until the program waits for it again
+//! or gives it up.
 //!
-//! An asynchronous call of the same size may be the next bucket, or a retry with a copy. Only what the program does next
-//! tells them apart: after a retry it waits for the new call. So that call's input is *withheld* from the agent for a
-//! while, and from such a wait on until the earlier call is claimed.
+//! A new call is refused meanwhile. It may be the program's next bucket, or a retry of any earlier one with a copy, and nothing
+//! tells the two apart. A retry would put that input in the peers' next sum too.
 
 use std::collections::BTreeMap;
 
 use super::{CallId, ErrorKind, Failure};
-use crate::{GroupId, Step, Time};
+use crate::{GroupId, Step};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct UnclaimedCall {
     pub step: Step,
     /// See [`super::Intent::array`].
     pub array: Option<usize>,
-    /// See [`super::Intent::input_bytes`].
-    pub input_bytes: u64,
     /// The program has dropped every handle, so it can't wait again.
     pub is_forgotten: bool,
 }
@@ -69,38 +66,5 @@ impl Unclaimed {
     /// No call of an earlier era is left.
     pub fn forget_before(&mut self, era: u64) {
         self.0.retain(|(line, _), _| line.era >= era);
-    }
-}
-
-/// The calls whose inputs the agent may not read yet, each with the time at which it may.
-#[derive(Default)]
-pub(super) struct Withheld(BTreeMap<(Line, CallId), Time>);
-
-impl Withheld {
-    pub fn insert(&mut self, line: Line, id: CallId, until: Time) {
-        self.0.insert((line, id), until);
-    }
-
-    pub fn remove(&mut self, line: Line, id: CallId) {
-        self.0.remove(&(line, id));
-    }
-
-    /// The first of them that `id` can't end without.
-    pub fn first_up_to(&self, line: Line, id: CallId) -> Option<CallId> {
-        self.0.range((line, CallId::FIRST)..=(line, id)).next().map(|(&(_, id), _)| id)
-    }
-
-    /// Keeps those that `id` can't end without at least until then.
-    pub fn prolong(&mut self, line: Line, id: CallId, until: Time) {
-        let ahead = self.0.range_mut((line, CallId::FIRST)..=(line, id));
-        ahead.for_each(|(_, it)| *it = until.max(*it));
-    }
-
-    /// Takes those that stand behind no unclaimed call any more. Given the time, also those whose time is up.
-    pub fn take_due(&mut self, now: Option<Time>, unclaimed: &Unclaimed) -> Vec<CallId> {
-        let due = self.0.extract_if(.., |&(line, id), until| {
-            unclaimed.ahead_of(line, id).next().is_none() || now >= Some(*until)
-        });
-        due.map(|((_, id), _)| id).collect()
     }
 }

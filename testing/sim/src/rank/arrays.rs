@@ -68,7 +68,7 @@ impl<M: Simulated> Arrays<M> {
         let Some((loan, array)) = self.0.get_mut(&call.id) else { return Ok(()) };
         let (mut found, mut is_in_place) = (None, false);
         match chore {
-            Chore::Stream { .. } | Chore::HandOver => return Ok(()),
+            Chore::Stream { .. } => return Ok(()),
             Chore::Withdraw | Chore::Detach(_) | Chore::Abandon(_) => loan.withdraw(array),
             Chore::Deliver(Err(_)) => loan.handle_failure(array),
             Chore::Deliver(Ok(it)) => {

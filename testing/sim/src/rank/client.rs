@@ -49,7 +49,7 @@ impl<M: Simulated> Process<M> {
                 self.confused(why.into());
             }
             let outcome = match &chore {
-                Chore::Stream { .. } | Chore::HandOver => continue,
+                Chore::Stream { .. } => continue,
                 Chore::Withdraw | Chore::Release => None,
                 Chore::Deliver(answer) => Some(answer.as_ref().map(drop)),
                 Chore::Abandon(failure) | Chore::Detach(failure) => Some(Err(failure)),

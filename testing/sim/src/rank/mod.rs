@@ -419,7 +419,7 @@ impl<M: Simulated> Process<M> {
         let bound = self.client.begin_submission(now, id, step.attempt()).and_then(|mut it| {
             let room = self.client.poll_room(now, &mut it)?;
             assert!(matches!(room, Progress::Ready(_)), "no program has that many calls in flight");
-            self.client.bind(now, it, |binding| binding)
+            self.client.bind(it, |binding| binding)
         });
         let Ok(binding) = bound else { return true };
         let lends = program.lends_array(self.rank, step, &signature);

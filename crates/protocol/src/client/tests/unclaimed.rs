@@ -1,13 +1,13 @@
 use super::*;
 use crate::client::Intent;
 
-const BLOCKING: Intent = Intent { blocks: true, array: None, input_bytes: 0 };
+const BLOCKING: Intent = Intent { blocks: true, array: None };
 
 fn call_with(rank: &mut Rank, intent: Intent) -> Result<Binding, Failure> {
     let submission = rank.client.begin_submission(rank.now, GroupId::WORLD, None)?;
     let mut submission = submission.with_intent(intent);
     rank.finish(|client, now| client.poll_room(now, &mut submission))?;
-    rank.client.bind(rank.now, submission, |binding| binding)
+    rank.client.bind(submission, |binding| binding)
 }
 
 fn delivered(rank: &Rank) -> Vec<Step> {
@@ -34,8 +34,9 @@ fn a_later_result_is_held_back_until_the_earlier_one_is_claimed() {
 fn a_callback_behind_an_unclaimed_call_hears_of_that_at_its_timeout() {
     let mut rank = Rank::new(None);
     let first = rank.call();
-    rank.wait(first).unwrap_err();
+    rank.idle(SECOND);
     let second = rank.call();
+    rank.wait(first).unwrap_err();
     assert!(rank.client.promise(second.id));
     [first, second].into_iter().for_each(|it| rank.answer(it));
     rank.idle(TIMEOUT + SECOND);
@@ -44,15 +45,16 @@ fn a_callback_behind_an_unclaimed_call_hears_of_that_at_its_timeout() {
 }
 
 #[test]
-fn a_call_that_may_repeat_an_unclaimed_one_uses_no_step() {
+fn no_call_is_made_behind_an_unclaimed_one() {
     let mut rank = Rank::new(None);
-    let [one, other] =
-        [64, 128].map(|at| Intent { blocks: false, array: Some(at), input_bytes: 0 });
+    let [one, other] = [64, 128].map(|at| Intent { blocks: false, array: Some(at) });
     let first = call_with(&mut rank, one).unwrap();
     rank.wait(first).unwrap_err();
-    for intent in [BLOCKING, one] {
+    for intent in [BLOCKING, one, other] {
         assert_eq!(call_with(&mut rank, intent).unwrap_err().kind, ErrorKind::Config);
     }
+    rank.answer(first);
+    rank.wait(first).unwrap();
     assert_eq!(call_with(&mut rank, other).unwrap().step, 1);
 }
 
@@ -77,57 +79,4 @@ fn a_call_that_is_given_up_on_purpose_stands_in_nobodys_way() {
     rank.wait(second).unwrap();
     assert_eq!(delivered(&rank), [1]);
     call_with(&mut rank, BLOCKING).unwrap();
-}
-
-/// A call whose wait has failed, and one that looks like its retry.
-fn first_and_lookalike(rank: &mut Rank) -> [Binding; 2] {
-    let [one, copy] = [64, 128].map(|at| Intent { blocks: false, array: Some(at), input_bytes: 8 });
-    let first = call_with(rank, one).unwrap();
-    rank.wait(first).unwrap_err();
-    let second = call_with(rank, copy).unwrap();
-    assert!(second.is_withheld && !first.is_withheld);
-    rank.client.watch(second.id);
-    [first, second]
-}
-
-fn is_handed_over(rank: &Rank) -> bool {
-    rank.chores.contains(&(1, "hand over"))
-}
-
-#[test]
-fn a_retry_that_is_waited_for_gives_the_agent_nothing_until_the_first_is_claimed() {
-    let mut rank = Rank::new(None);
-    let [first, retry] = first_and_lookalike(&mut rank);
-    rank.answer(first);
-    assert_eq!(rank.wait(retry).unwrap_err().kind, ErrorKind::Config);
-    let watched = rank.call();
-    rank.client.watch(watched.id);
-    rank.idle(TIMEOUT);
-    assert!(!is_handed_over(&rank));
-    rank.wait(first).unwrap();
-    assert!(is_handed_over(&rank));
-}
-
-#[test]
-fn the_next_bucket_goes_out_by_itself_even_if_a_result_is_lost() {
-    for is_lost in [false, true] {
-        let mut rank = Rank::new(None);
-        let [first, _] = first_and_lookalike(&mut rank);
-        is_lost.then(|| rank.client.forget_call(first.id));
-        rank.idle(3 * SECOND);
-        assert!(is_handed_over(&rank));
-    }
-}
-
-#[test]
-fn a_retry_that_is_waited_for_gives_the_agent_nothing_if_the_first_handle_is_dropped() {
-    let mut rank = Rank::new(None);
-    let [first, retry] = first_and_lookalike(&mut rank);
-    let watched = rank.call();
-    rank.client.watch(watched.id);
-    rank.client.forget_call(first.id);
-    rank.answer(first);
-    assert_eq!(rank.wait(retry).unwrap_err().kind, ErrorKind::Config);
-    rank.idle(TIMEOUT);
-    assert!(!is_handed_over(&rank));
 }
