@@ -19,6 +19,10 @@ def test_collectives(device):
     check(device, "reductions", "awkward_tensors", "many_in_flight", "derived_collectives")
 
 
+def test_a_call_reads_what_earlier_ones_have_written(device):
+    check(device, "dependent_calls")
+
+
 def test_exchanges(device):
     check(device, "exchanges")
 
@@ -68,7 +72,7 @@ def test_streams(gpu, checks):
 
 def test_the_staged_path_gives_right_results_on_an_imitated_gpu():
     checks = """reductions exact_bits awkward_tensors many_in_flight derived_collectives exchanges
-        groups unsorted_group reuses_pinned_memory"""
+        groups unsorted_group dependent_calls reuses_pinned_memory"""
     run_on_hosts([2, 1, 1], "python", "tests/backend/imitated_gpu.py", "cpu", *checks.split())
 
 

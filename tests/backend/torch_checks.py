@@ -136,6 +136,25 @@ def many_in_flight():
     same(nested.wait(), stacked(8).sum(0) * WORLD)
 
 
+def dependent_calls():
+    """NCCL runs a group's calls on one stream, so each reads what those before it have written."""
+    for is_strided in (False, True) * 3:
+        whole = data(RANK, WORLD * 300, 300)
+        part = torch.zeros(300, 300, device=DEVICE)
+        part = part.t() if is_strided else part
+        works = [
+            dist.reduce_scatter(part, list(whole.chunk(WORLD)), async_op=True),
+            dist.all_reduce(data(RANK, 5), async_op=True),
+            dist.all_reduce(part[100:], ReduceOp.MAX, async_op=True),
+            dist.all_gather(list(whole.chunk(WORLD)), part, async_op=True),
+        ]
+        dist.all_reduce(whole)
+        assert all(work.is_completed() for work in works)
+        expected = stacked(WORLD * 300, 300).sum(0).view(WORLD, 300, 300)
+        expected[:, 100:] = expected[:, 100:].amax(0)
+        same(whole, WORLD * expected.view(-1, 300))
+
+
 def derived_collectives():
     def sent(source, destination):
         return data(source * WORLD + destination, (source + 2 * destination) % 3, 2)

@@ -660,3 +660,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [Rank 0's replacement counted a donor's part of a persistent metric again](LT2-rank-0-counts-a-donors-metric-again.md)
 - [`wait()` succeeded with no sum in the array, after a late callback](a-late-callback-takes-the-array-back.md)
 - [After a `Timeout`, a retry with a copy that is waited for only later is summed again](D4-a-retry-that-is-waited-for-late.md)
+- [An asynchronous call read stale bytes from an earlier one's output](a-call-reads-an-unfinished-output.md)

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::outputs::{Extent, Outputs};
 use super::unclaimed::{Line, Unclaimed, UnclaimedCall};
 use super::{Driver, Failure, Intent};
 use crate::iteration::Attempt;
@@ -22,6 +23,11 @@ use crate::{GroupId, Step, Time};
 /// Names a call among all that a client ever makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallId(u64);
+
+impl CallId {
+    /// Below that of any call.
+    pub(super) const NONE: CallId = CallId(0);
+}
 
 /// The step that a call is bound to.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -131,6 +137,7 @@ pub(super) struct Calls<D: Driver> {
     count: u64,
     era: u64,
     unclaimed: Unclaimed,
+    outputs: Outputs,
     /// How long a wait lasts, unless it has a limit of its own.
     timeout: Duration,
     chores: Vec<(CallId, Chore<D::Output>)>,
@@ -138,8 +145,8 @@ pub(super) struct Calls<D: Driver> {
 
 impl<D: Driver> Calls<D> {
     pub fn new(timeout: Duration) -> Self {
-        let (records, unclaimed, chores) = Default::default();
-        Calls { records, count: 0, era: 0, unclaimed, timeout, chores }
+        let (records, unclaimed, outputs, chores) = Default::default();
+        Calls { records, count: 0, era: 0, unclaimed, outputs, timeout, chores }
     }
 
     pub fn new_id(&mut self) -> CallId {
@@ -166,6 +173,7 @@ impl<D: Driver> Calls<D> {
             is_given_up: false,
             limit: self.timeout,
         };
+        self.outputs.insert(binding.id, intent.writes);
         self.records.insert(binding.id, Box::new(record));
     }
 
@@ -216,6 +224,12 @@ impl<D: Driver> Calls<D> {
         let is_repeated = |it: &UnclaimedCall| it.array.is_some() && it.array == intent.array;
         let is_hopeless = |it| intent.blocks || is_repeated(it) || it.is_forgotten;
         ahead.filter(|it| !group.is_provisional() || is_hopeless(it)).last()
+    }
+
+    /// A call that has some of these bytes, and has yet to write them or to give them back.
+    pub fn writer_of(&self, extent: Extent) -> Option<Binding> {
+        let mut writers = self.outputs.writers(extent).map(|id| &self.records[&id]);
+        writers.find(|it| it.status.is_in_flight() || it.chores > 0).map(|it| it.binding)
     }
 
     /// The calls that have their buffers, but can't succeed before an unclaimed one does.
@@ -455,6 +469,7 @@ impl<D: Driver> Calls<D> {
         }
         let is_due = std::mem::take(&mut record.is_promised);
         if matches!(record.status, Status::Ended) && !record.expects_answer {
+            self.outputs.remove(id, record.intent.writes);
             self.records.remove(&id);
         } else if is_due {
             self.tell(id, Told::ThatItIsDone);

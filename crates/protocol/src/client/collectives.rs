@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::calls::{Status, Told};
 use super::unclaimed::UnclaimedCall;
 use super::{
-    Binding, CallId, Cause, Client, Driver, ErrorKind, Failure, GroupToken, Need, PROBE_EVERY,
-    Poll, Progress, Reuse, Wait,
+    Binding, CallId, Cause, Client, Driver, ErrorKind, Extent, Failure, GroupToken, Need,
+    PROBE_EVERY, Poll, Progress, Reuse, Wait,
 };
 use crate::iteration::Attempt;
 use crate::local::{MAX_CALLS_IN_FLIGHT, Request};
@@ -25,6 +25,10 @@ pub struct Intent {
     pub blocks: bool,
     /// The address of its input, or of its output if it gives nothing. Calls with neither, such as barriers, all have 0.
     pub array: Option<usize>,
+    /// Its input.
+    pub reads: Extent,
+    /// What it changes while the program goes on.
+    pub writes: Extent,
 }
 
 /// A call that has no step yet.
@@ -131,7 +135,7 @@ impl<D: Driver> Client<D> {
         Ok(Submission { group, made_in, incarnation, wait, intent, forbidden_since })
     }
 
-    /// Waits until the group has room for another call, and gives the number of those in flight.
+    /// Waits until the call's input is whole and its group has room for it, and gives the number of that group's calls in flight.
     pub fn poll_room(&mut self, now: Time, submission: &mut Submission) -> Poll<usize> {
         self.check_running()?;
         let group = sequence(submission.group, submission.made_in);
@@ -152,6 +156,9 @@ impl<D: Driver> Client<D> {
                 _ => self.refuse(submission.made_in, unclaimed.obstacle(NOT_MADE)),
             });
         }
+        if may_count && let Some(writer) = self.calls.writer_of(submission.intent.reads) {
+            return self.wait_for_writer(now, &mut submission.wait, writer);
+        }
         let (depth, incarnation) = (self.groups.depth(group), self.standing.incarnation());
         if depth < MAX_CALLS_IN_FLIGHT {
             return match *submission.incarnation.get_or_insert(incarnation) == incarnation {
@@ -163,6 +170,20 @@ impl<D: Driver> Client<D> {
             failure.at(self.groups.oldest(group).expect("the queue is full")).prefixed(&format!(
                 "this call was not made and has used no step, so make it again. It waited behind \
                  {MAX_CALLS_IN_FLIGHT} others. As for the first of those: "
+            ))
+        })
+    }
+
+    /// See [`super::outputs`].
+    fn wait_for_writer(&mut self, now: Time, wait: &mut Wait, writer: Binding) -> Poll<usize> {
+        let outcome = match self.calls.held_behind(writer.id) {
+            Some(unclaimed) if now >= wait.deadline => Err(unclaimed.obstacle(HELD_BACK)),
+            None if !self.calls.is_busy(writer.id) => self.wait_on(now, wait, writer.group),
+            _ => Ok(Progress::Needs(Need::Sleep(now + PROBE_EVERY))),
+        };
+        outcome.map_err(|failure| {
+            failure.at(writer.public_step()).prefixed(&format!(
+                "{NOT_MADE}, since its input is the output of an unfinished call. As for that one: "
             ))
         })
     }

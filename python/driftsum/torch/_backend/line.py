@@ -8,6 +8,7 @@ from driftsum.torch._backend.ledger import Ledger, after
 from driftsum.torch._backend.observer import Observer
 from driftsum.torch._backend.places import places
 from driftsum.torch._backend.task import ENDED, FINISHED, OVERDUE, RUNNING, Task
+from driftsum.torch._backend.written import Written
 
 # These come on every rank alike, or else go on coming until the rank starts afresh.
 _KEEP_IN_STEP = (
@@ -24,7 +25,8 @@ class Line:
     """Operations that make their calls, and succeed, in the order in which they were started.
 
     Most make their calls at once. One that can't keeps the *turn*, and later ones queue behind it:
-    its GPU has yet to compute its inputs, or its next call depends on a result.
+    its GPU has yet to compute its inputs, or its next call depends on a result. An operation gets
+    the turn back if the next one uses a tensor that it has yet to write.
 
     The nth call of each rank goes into one step. So if an operation fails before it has made all
     its calls, the line *stops*: this rank's later calls would be summed with the others' earlier
@@ -45,6 +47,7 @@ class Line:
         self._queued: collections.deque[Task] = collections.deque()
         self._is_going_on = self._has_timed_out = False
         self._unfinished: dict[Task, None] = {}
+        self._written = Written()
 
     @property
     def timeout_s(self) -> float:
@@ -62,9 +65,14 @@ class Line:
                 self._refuse_a_repeat(task)
                 task.number = self.latest = place[-1]
                 self.started += 1
+                if not self._unfinished:
+                    self._written = Written()
+                # A message's outputs are those that it sends too, and it may have no timeout.
+                if not self.of_messages:
+                    task.follows = self._written.add(task.number, task.outputs, task.inputs)
                 self._unfinished[task] = self.ledger.unfinished[task] = None
                 is_held_up = bool(self._turn or self._queued or self in self.ledger.stopped)
-                if must_queue := is_held_up and not task.has_called:
+                if must_queue := (is_held_up or bool(task.follows)) and not task.has_called:
                     self._queued.append(task)
                 elif not is_held_up:
                     self._turn = task
@@ -117,6 +125,8 @@ class Line:
         while True:
             with self.ledger.lock:
                 self.ledger.wake()
+                if self._queued and self._queued[0].follows and not self._turn:
+                    self._turn = self._writer_for(self._queued[0])
                 if self._is_going_on or not self._queued or (self._turn and not self._turn.error):
                     return
                 task, self._is_going_on = self._queued.popleft(), True
@@ -174,6 +184,11 @@ class Line:
                 del ledger.stopped[self]
             ledger.forget_heard()
         raise error
+
+    def _writer_for(self, task: Task) -> Task | None:
+        """An earlier operation that has yet to write one of its tensors."""
+        earlier = (it for it in self._unfinished if it.number in task.follows)
+        return next((it for it in earlier if it.state in (RUNNING, OVERDUE)), None)
 
     def _end_finished(self) -> None:
         finished, overdue = [], []

@@ -15,7 +15,7 @@ import math
 import queue
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -69,6 +69,8 @@ class Task:
     """Why it is overdue, has paused or has failed."""
     number = 0
     """Rises from operation to operation, in the whole process."""
+    follows: Collection[int] = ()
+    """The numbers of its line's earlier operations that write its tensors."""
     told_at: float = math.inf
     """The `number` of its line's latest operation when a wait raised the error of its pause."""
     has_called = has_made_all_calls = False
@@ -107,8 +109,8 @@ class Task:
         the outcome of the only one, and the operation's answer to that.
         """
         self._past, self.has_called = past, len(past) > 1
-        self.line, self._ledger, self._outputs = line, line.ledger, outputs
-        self.placement, self._inputs = placement, inputs
+        self.line, self._ledger, self.outputs = line, line.ledger, outputs
+        self.placement, self.inputs = placement, inputs
         self._operation = self.placement.finishing(operation) if self.placement.gpu else operation
         self._own_timeout_s = own_timeout_s(opts)
         self.is_synchronous = not getattr(opts, "asyncOp", True)
@@ -185,7 +187,7 @@ class Task:
             self.start_clock()
         if state is not PAUSED:
             return
-        if self._addresses == _addresses(self._outputs):
+        if self._addresses == _addresses(self.outputs):
             self._ledger.watch_soon(self)
             self._ledger.watch_all()
         else:
@@ -249,7 +251,7 @@ class Task:
         """The library can't tell that if it is given packed or staged copies of the tensors."""
         if not (self.is_unclaimed or self._was_left):
             return False
-        ours, theirs = (_starts([*it._outputs, *it._inputs]) for it in (self, later))
+        ours, theirs = (_starts([*it.outputs, *it.inputs]) for it in (self, later))
         return not ours.isdisjoint(theirs)
 
     def give_up(self) -> None:
@@ -294,7 +296,7 @@ class Task:
             self.end(driftsum.Error(f"the operation was cut short by {error!r}"))
 
     def end(self, error: BaseException | None) -> None:
-        self._handles, self._outputs, self._inputs = (), (), ()
+        self._handles, self.outputs, self.inputs = (), (), ()
         if error:
             self._operation.close()
             self.line.note_failure(self, error)
@@ -454,7 +456,7 @@ class Task:
         with self._ledger.lock:
             pauses = self.state is BLOCKING or bool(self._listeners) or not self.may_resume
             if not (is_given_up := self._is_given_up):
-                self._is_timed, self._addresses = pauses, _addresses(self._outputs)
+                self._is_timed, self._addresses = pauses, _addresses(self.outputs)
                 self.announce(PAUSED if pauses else OVERDUE, error)
         if is_given_up:
             return self.end(driftsum.Closed(_GIVEN_UP))

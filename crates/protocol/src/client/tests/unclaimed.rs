@@ -1,7 +1,9 @@
 use super::*;
 use crate::client::Intent;
 
-const BLOCKING: Intent = Intent { blocks: true, array: None };
+fn blocking() -> Intent {
+    Intent { blocks: true, ..Intent::default() }
+}
 
 fn call_with(rank: &mut Rank, intent: Intent) -> Result<Binding, Failure> {
     let submission = rank.client.begin_submission(rank.now, GroupId::WORLD, None)?;
@@ -47,10 +49,10 @@ fn a_callback_behind_an_unclaimed_call_hears_of_that_at_its_timeout() {
 #[test]
 fn no_call_is_made_behind_an_unclaimed_one() {
     let mut rank = Rank::new(None);
-    let [one, other] = [64, 128].map(|at| Intent { blocks: false, array: Some(at) });
+    let [one, other] = [64, 128].map(|at| Intent { array: Some(at), ..Intent::default() });
     let first = call_with(&mut rank, one).unwrap();
     rank.wait(first).unwrap_err();
-    for intent in [BLOCKING, one, other] {
+    for intent in [blocking(), one, other] {
         assert_eq!(call_with(&mut rank, intent).unwrap_err().kind, ErrorKind::Config);
     }
     rank.answer(first);
@@ -78,5 +80,5 @@ fn a_call_that_is_given_up_on_purpose_stands_in_nobodys_way() {
     rank.client.give_call_up(first.id);
     rank.wait(second).unwrap();
     assert_eq!(delivered(&rank), [1]);
-    call_with(&mut rank, BLOCKING).unwrap();
+    call_with(&mut rank, blocking()).unwrap();
 }
