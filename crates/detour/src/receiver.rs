@@ -469,6 +469,13 @@ impl<'a, L: Lanes> Receiver<'a, L> {
         self.routes.poll_change()
     }
 
+    /// NCCL is about to take these buffers away. If a message has yet to arrive in one, that is an abort, and so ends the connection.
+    pub fn let_go_of_buffers(&mut self, io: &mut L, is_meant: impl Fn(&L::Buffer) -> bool) {
+        if self.messages.iter().any(|it| it.size.is_none() && is_meant(&it.buffer)) {
+            self.finish(io, Failure::Closed);
+        }
+    }
+
     /// NCCL's `closeRecv`. The driver goes on until [`Receiver::is_over`].
     pub fn close(&mut self, io: &mut L) {
         self.is_closed = true;

@@ -311,9 +311,18 @@ impl<'a, L: Lanes> Sender<'a, L> {
         })
     }
 
-    /// Closes the lanes that still hold a message which has arrived, as one does whose NIC died before it learned of
-    /// that. NCCL is about to take memory away, and believes that nothing refers to it.
-    pub fn let_go_of_buffers(&mut self, now: Time, io: &mut L) {
+    /// NCCL is about to take these buffers away. If a message is still to be read from one, that is an abort, and so ends the
+    /// connection. A lane may also hold a message which has arrived, if its NIC died before it learned of that, and is then closed.
+    pub fn let_go_of_buffers(
+        &mut self,
+        now: Time,
+        io: &mut L,
+        is_meant: impl Fn(&L::Buffer) -> bool,
+    ) {
+        let mut messages = self.messages.iter().zip(self.plan.arrived..);
+        if messages.any(|(it, number)| is_meant(&it.buffer) && !self.is_done(number)) {
+            self.finish(io, Failure::Closed);
+        }
         let arrived = self.plan.arrived;
         let holds_one = |lane: &Lane<_>| lane.requests.iter().any(|&(number, _)| number < arrived);
         if self.lanes.iter().any(holds_one) {

@@ -98,8 +98,10 @@ impl Connection {
     }
 
     pub fn deregister(&mut self, region: usize) {
-        if let Machine::Sender(sender) = &mut self.machine {
-            sender.let_go_of_buffers(now(), &mut self.lanes);
+        let is_meant = |buffer: &Buffer| buffer.region == region;
+        match &mut self.machine {
+            Machine::Sender(it) => it.let_go_of_buffers(now(), &mut self.lanes, is_meant),
+            Machine::Receiver(it) => it.let_go_of_buffers(&mut self.lanes, is_meant),
         }
         self.lanes.deregister(region);
     }

@@ -248,7 +248,7 @@ impl<'a> World<'a> {
             end.open.pop_front();
         }
         if end.closes(setup) {
-            sender.let_go_of_buffers(now, &mut end.lanes);
+            sender.let_go_of_buffers(now, &mut end.lanes, |_| true);
             sender.close(now, &mut end.lanes);
         } else if end.is_attended(now) {
             sender.advance(now, &mut end.lanes);
