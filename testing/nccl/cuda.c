@@ -13,6 +13,7 @@ int cuInit(unsigned flags) { return 0; }
 int cuDeviceGetCount(int *count) { return *count = sizeof contexts, 0; }
 int cuDeviceGet(int *device, int index) { return *device = index, 0; }
 int cuDevicePrimaryCtxRetain(void **context, int device) { return *context = &contexts[device], 0; }
+int cuCtxGetCurrent(void **context) { return *context = current, 0; }
 int cuCtxSetCurrent(void *context) { return current = context, 0; }
 int cuCtxSynchronize(void) { return current ? 0 : NO_CONTEXT; }
 int cuMemAlloc_v2(void **data, size_t size) { return *data = malloc(size), cuCtxSynchronize(); }

@@ -239,6 +239,16 @@ def test_it_says_why_it_cannot_start(wire, start, variables, reason):
     assert reason in ring.remarks()
 
 
+@pytest.mark.parametrize("name", ["AWS Libfabric", "Libfabric", "OFI"])
+def test_it_refuses_to_wrap_the_plugin_of_aws(wire, start, tmp_path, name):
+    source = f'const char *ncclNetPlugin_v10[20] = {{"{name}"}};'
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "aws.so"]
+    subprocess.run(command, input=source, text=True, check=True)
+    ring = start(wire(nics=1), SMALL, DRIFTSUM_NCCL_INNER=tmp_path / "aws.so")
+    assert ring.process.wait(HANG_SECONDS) == 1
+    assert "is AWS's plugin" in ring.remarks()
+
+
 @pytest.mark.parametrize(
     ("before", "inner"),
     [("", ""), ("none", ""), ("ofi", "libnccl-net-ofi.so"), ("/a/b.so", "/a/b.so")],

@@ -71,7 +71,7 @@ pub enum Failure {
     Closed,
     /// A lane has broken, and the other end does not answer.
     PeerGone,
-    /// The other end answers, but lane after lane breaks before it delivers anything.
+    /// The other end answers, but lane after lane breaks before it delivers anything, or none has ever opened.
     NoLaneWorks,
 }
 

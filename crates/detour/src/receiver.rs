@@ -19,6 +19,8 @@ const BULK: u64 = 128 << 10;
 /// The connection fails once so many open lanes have broken, over so long, with no arrival. An error that every lane has, such
 /// as a message that is too large for its buffer, must reach NCCL in the end.
 const HOPELESS: (u32, Duration) = (32, Duration::from_secs(10));
+/// It also fails if its lanes have failed to open for so long, and none ever has. The wrapped plugin may be unable to open any.
+const NEVER_OPENS: Duration = Duration::from_secs(120);
 /// How often the last plan is sent to a sender that doesn't answer. It may be waiting for the acknowledgements in it.
 const LAST_PLANS: u64 = 30;
 
@@ -81,6 +83,8 @@ pub struct Receiver<'a, L: Lanes> {
     attention: Attention,
     /// If any lane has broken since the last arrival: how many open ones have, and when the first did.
     breaks: Option<(u32, Time)>,
+    has_opened: bool,
+    first_break: Option<Time>,
     version: u64,
     owes_plan: bool,
     /// The messages and bytes that have arrived since the last plan.
@@ -110,6 +114,8 @@ impl<'a, L: Lanes> Receiver<'a, L> {
             sampled: 0,
             attention: Attention::default(),
             breaks: None,
+            has_opened: false,
+            first_break: None,
             version: 0,
             owes_plan: true,
             unacknowledged: (0, 0),
@@ -211,7 +217,7 @@ impl<'a, L: Lanes> Receiver<'a, L> {
     fn issue(&mut self, io: &mut L, route: usize) -> Result<(), Broken> {
         let lane = self.lanes[route].as_mut().expect("only lanes are driven");
         if !lane.is_open && io.opening(lane.id)? == Opening::Open {
-            lane.is_open = true;
+            (lane.is_open, self.has_opened) = (true, true);
         }
         while let Some(&number) = lane.queue.get(lane.requests.len())
             && lane.is_open
@@ -381,6 +387,7 @@ impl<'a, L: Lanes> Receiver<'a, L> {
     /// A lane that fails to open shows an outage, which may end, and so doesn't count towards [`HOPELESS`].
     fn count_break(&mut self, now: Time, route: usize, was_open: bool) {
         self.routes.handle_break(now, route);
+        self.first_break.get_or_insert(now);
         let (count, since) = self.breaks.filter(|it| it.0 > 0).unwrap_or((0, now));
         self.breaks = Some((count + u32::from(was_open), since));
     }
@@ -395,6 +402,9 @@ impl<'a, L: Lanes> Receiver<'a, L> {
         let (breaks, since) = self.breaks?;
         if self.unanswered >= MOST_UNANSWERED {
             return Some(Failure::PeerGone);
+        }
+        if !self.has_opened && self.first_break.is_some_and(|it| now >= it + NEVER_OPENS) {
+            return Some(Failure::NoLaneWorks);
         }
         let is_hopeless = breaks >= HOPELESS.0 && now >= since + HOPELESS.1;
         (is_hopeless && self.arrived() < self.report.posted).then_some(Failure::NoLaneWorks)

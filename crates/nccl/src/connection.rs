@@ -4,6 +4,7 @@ use driftsum_detour::{Failure, HealthChange, Receiver, Sender, Time};
 
 use crate::abi::{Code, INVALID_USAGE, REMOTE_ERROR, Result, SYSTEM_ERROR};
 use crate::control::{Datagram, Key, Line, Note, Sockets};
+use crate::gpu::Gpu;
 use crate::lanes::{Buffer, InnerLanes};
 use crate::{explain, now, say};
 
@@ -28,6 +29,8 @@ pub struct Connection {
     pub line: Line,
     pub sockets: &'static Sockets,
     pub answer: Answer,
+    /// That of the thread on which NCCL has asked for it.
+    pub gpu: Gpu,
     /// Its failure has been explained.
     pub has_failed: bool,
 }

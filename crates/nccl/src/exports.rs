@@ -21,7 +21,7 @@ use crate::control::EndId;
 use crate::inner::{Inner, Region};
 use crate::lanes::Buffer;
 use crate::plugin::{Plugin, Shared};
-use crate::{NAME, explain, lock};
+use crate::{NAME, explain, fused, lock};
 
 const CALLS: Calls = Calls {
     accept,
@@ -171,11 +171,14 @@ unsafe extern "C" fn init(
 ) -> Code {
     let config = config.as_ref().copied().unwrap_or_default();
     let started = start(communicator, config, [logger, profiler]);
-    CONTEXTS.fetch_add(started.is_ok().into(), Relaxed);
+    if CONTEXTS.fetch_add(started.is_ok().into(), Relaxed) == 0 {
+        fused::forget();
+    }
     context.set(started.map(Pointer::boxed))
 }
 
 unsafe extern "C" fn init_10(logger: Pointer, profiler: Pointer) -> Code {
+    fused::forget();
     let context = ONLY_CONTEXT.get_or_init(|| start(0, Config::default(), [logger, profiler]));
     context.as_ref().err().copied().unwrap_or(0)
 }
@@ -197,12 +200,13 @@ unsafe extern "C" fn set_attributes(context: Pointer, attributes: Pointer) -> Co
 }
 
 unsafe extern "C" fn devices(count: Out<c_int>) -> Code {
-    count.set(any_inner().and_then(|inner| inner.device_count()))
+    count.set(any_inner().map(|inner| fused::device_count(&inner)))
 }
 
 /// NCCL sees the wrapped plugin's devices. So it picks the same rings as without us, and adds in the same order.
 unsafe extern "C" fn properties<const VERSION: u32>(device: c_int, out: Out<c_void>) -> Code {
-    let ours = any_inner().and_then(|inner| inner.properties(device)).map(|mut it| {
+    let theirs = any_inner().and_then(|it| it.properties(fused::inner_device(&it, device)));
+    let ours = theirs.map(|mut it| {
         // A group's sends match by their tags, in an order that each plugin decides, so they could not be numbered.
         it.basics.most_grouped_receives = 1;
         it.tail.most_multi_requests = 1;
@@ -218,7 +222,9 @@ unsafe extern "C" fn properties<const VERSION: u32>(device: c_int, out: Out<c_vo
 }
 
 unsafe extern "C" fn fuse<const PARTS: usize>(device: Out<c_int>, parts: *const c_void) -> Code {
-    device.set(any_inner().and_then(|it| it.fuse(parts.cast::<Parts<PARTS>>().read().resize())))
+    device.set(
+        any_inner().and_then(|it| fused::fuse(&it, parts.cast::<Parts<PARTS>>().read().resize())),
+    )
 }
 
 unsafe extern "C" fn listen(
@@ -227,7 +233,8 @@ unsafe extern "C" fn listen(
     handle: Out<Handle>,
     listener: Out<Pointer>,
 ) -> Code {
-    let outcome = Plugin::get().listen(context.follow::<Context>().inner.clone(), device);
+    let inner = &context.follow::<Context>().inner;
+    let outcome = Plugin::get().listen(inner.clone(), fused::inner_device(inner, device));
     listener.set(outcome.map(|(id, ticket)| {
         handle.set(Ok(ticket));
         Pointer::boxed(Listener { id, has_accepted: AtomicBool::new(false) })
@@ -247,6 +254,7 @@ unsafe extern "C" fn connect(
     _offload: Out<Pointer>,
 ) -> Code {
     let (Context { inner, config }, mut ticket) = (context.follow(), handle.get());
+    let device = fused::inner_device(inner, device);
     let outcome = Plugin::get().connect(inner.clone(), (device, *config), &mut ticket);
     handle.set(Ok(ticket));
     sender.set(outcome.map(End::hand_out))

@@ -107,6 +107,12 @@ fn load() -> std::result::Result<(Pointer, u32), String> {
             "{INNER_VARIABLE} must name the cluster's own plugin, and not this one"
         ));
     }
+    if name.is_some_and(|it| it == c"OFI" || it.to_bytes().ends_with(b"Libfabric")) {
+        return Err(format!(
+            "{path} is AWS's plugin, which can't be wrapped: it aborts all of an endpoint's \
+             connections when a detour closes one. Run without --nccl-detour"
+        ));
+    }
     Ok((table, version))
 }
 
@@ -219,7 +225,18 @@ impl Inner {
         self.table().fuse.is_some()
     }
 
+    pub fn physical_count(&self) -> c_int {
+        self.physical
+    }
+
+    /// The wrapped plugin is never unloaded, so it may have made this device for an earlier communicator.
     pub fn fuse(&self, parts: Parts<8>) -> Result<c_int> {
+        let listed = |it: Parts<8>| Vec::from_iter(it.devices.into_iter().take(it.count as usize));
+        for index in self.physical..self.device_count()? {
+            if listed(self.properties(index)?.parts) == listed(parts) {
+                return Ok(index);
+            }
+        }
         let fits = parts.count <= 4 || self.version >= 12;
         let fuse = self.table().fuse.filter(|_| fits).ok_or(INVALID_USAGE)?;
         ask(|out| unsafe { fuse(out, (&raw const parts).cast()) })

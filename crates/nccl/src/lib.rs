@@ -19,6 +19,8 @@ pub mod check;
 mod connection;
 mod control;
 mod exports;
+mod fused;
+mod gpu;
 mod inner;
 mod lanes;
 mod opening;

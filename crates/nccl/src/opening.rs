@@ -11,6 +11,7 @@ use std::sync::{Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use crate::abi::{Config, HOST_MEMORY, Handle, Pointer, Result, SYSTEM_ERROR};
+use crate::gpu::Gpu;
 use crate::inner::{Aligned, End, Inner, Region};
 use crate::lock;
 
@@ -25,11 +26,13 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(1500);
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
 
-/// Does some work on a new thread, or on this one if there can be no more.
+/// Does some work on a new thread with this one's CUDA context, or on this one if there can be no more.
 pub fn aside(work: impl FnOnce() + Send + 'static) {
     THREADS.fetch_add(1, SeqCst);
     let work = Arc::new(Mutex::new(Some(work)));
+    let gpu = Gpu::of_this_thread();
     let run = move || {
+        gpu.enter();
         lock(&work).take().expect("it runs once")();
         THREADS.fetch_sub(1, SeqCst);
     };

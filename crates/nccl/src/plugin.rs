@@ -19,6 +19,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use crate::abi::{Config, Handle, INVALID_USAGE, REMOTE_ERROR, Result};
 use crate::connection::{Answer, Connection, Machine};
 use crate::control::{self, Datagram, EndId, Hello, Line, Note, Sockets, Ticket};
+use crate::gpu::Gpu;
 use crate::inner::{Device, Inner};
 use crate::lanes::InnerLanes;
 use crate::{explain, lock, now, opening, say};
@@ -37,6 +38,7 @@ struct Listener {
     inner: Arc<Inner>,
     devices: Vec<Device>,
     nonce: Nonce,
+    gpu: Gpu,
 }
 
 /// A `connect` that is under way.
@@ -123,7 +125,8 @@ impl Plugin {
 
     pub fn listen(&self, inner: Arc<Inner>, device: c_int) -> Result<(EndId, Handle)> {
         let (id, nonce, devices) = (new_id(), random(), self.devices(&inner, device)?);
-        lock(&self.ends).listeners.insert(id, Listener { inner, devices, nonce });
+        let gpu = Gpu::of_this_thread();
+        lock(&self.ends).listeners.insert(id, Listener { inner, devices, nonce, gpu });
         Ok((id, Ticket::new(id, nonce, self.sockets.contact.clone()).into_handle()))
     }
 
@@ -210,6 +213,7 @@ impl Plugin {
             line: Line::new(control::key(&self.token, &nonce), id, listener, contact),
             sockets: &self.sockets,
             answer: Answer::Awaited(control::refusal_key(&nonce)),
+            gpu: Gpu::of_this_thread(),
             has_failed: false,
         }));
         lock(&self.ends).connections.insert(id, connection.clone());
@@ -238,6 +242,7 @@ impl Plugin {
             for shared in self.connections() {
                 // If NCCL's thread has it, that does all that is due.
                 let Ok(mut connection) = shared.try_lock() else { continue };
+                connection.gpu.enter();
                 connection.attend();
                 needs_haste |=
                     matches!(&connection.machine, Machine::Sender(it) if it.needs_haste());
@@ -262,7 +267,9 @@ impl Plugin {
         let Some(datagram) = Datagram::parse(bytes) else { return };
         let id = datagram.header.to;
         if let Some(connection) = self.connection(id) {
-            return lock(&connection).handle_datagram(&datagram);
+            let mut connection = lock(&connection);
+            connection.gpu.enter();
+            return connection.handle_datagram(&datagram);
         }
         let mut ends = lock(&self.ends);
         let Some(listener) = ends.listeners.get(&id) else { return };
@@ -271,6 +278,7 @@ impl Plugin {
             return self.sockets.refuse(&datagram, source, &listener.nonce);
         };
         let Some(connection) = self.answer(listener, &datagram, hello) else { return };
+        connection.gpu.enter();
         let connection = Arc::new(Mutex::new(connection));
         ends.listeners.remove(&id);
         ends.connections.insert(id, connection.clone());
@@ -306,6 +314,7 @@ impl Plugin {
             line,
             sockets: &self.sockets,
             answer: Answer::Accepted(now()),
+            gpu: listener.gpu,
             has_failed: false,
         })
     }

@@ -661,3 +661,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [`wait()` succeeded with no sum in the array, after a late callback](a-late-callback-takes-the-array-back.md)
 - [After a `Timeout`, a retry with a copy that is waited for only later is summed again](D4-a-retry-that-is-waited-for-late.md)
 - [An asynchronous call read stale bytes from an earlier one's output](a-call-reads-an-unfinished-output.md)
+- [The plugin for NCCL used memory that NCCL had taken back](NP1-the-plugin-uses-memory-that-was-taken-back.md)
+- [The plugin for NCCL opened no lane through a plugin that needs a CUDA context](NP2-the-plugin-opens-lanes-without-a-context.md)
+- [A later communicator took fused NICs for physical ones](NP3-fused-nics-pass-for-physical-ones.md)

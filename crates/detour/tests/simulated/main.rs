@@ -266,3 +266,17 @@ fn an_outage_of_all_nics_is_waited_out() {
     }
     finish(&mut world);
 }
+
+#[test]
+fn a_connection_whose_lanes_never_open_fails_in_the_end() {
+    let setup = Setup { hosts: 2, nics: 2, channels: 1, ..healthy(0.5) };
+    let boards = boards(&setup);
+    let mut world = World::new(&setup, &boards, Rng::new(0));
+    world.keep_first_connection();
+    world.wires.borrow_mut().tells_unreachable = true;
+    (0..setup.nics).for_each(|nic| world.set_speed(nic, 0.0));
+    world.run_for(ms(100_000));
+    assert_eq!(world.failures, []);
+    world.run_for(ms(30_000));
+    assert_eq!(world.failures, [(RECEIVER, Failure::NoLaneWorks), (SENDER, Failure::Closed)]);
+}

@@ -1,0 +1,45 @@
+//! The CUDA context of NCCL's threads, for ours. A wrapped plugin may allocate GPU memory as it opens a connection.
+
+use std::ffi::c_int;
+use std::sync::OnceLock;
+
+use libloading::os::unix::{Library, RTLD_NOW};
+
+use crate::abi::Pointer;
+
+struct Driver {
+    get: unsafe extern "C" fn(*mut Pointer) -> c_int,
+    set: unsafe extern "C" fn(Pointer) -> c_int,
+}
+
+/// NCCL loads the driver before any plugin. A process that has none by then needs no context.
+fn driver() -> Option<&'static Driver> {
+    static DRIVER: OnceLock<Option<Driver>> = OnceLock::new();
+    // SAFETY: this loads nothing, the signatures are the documented ones, and the library is never closed.
+    let find = || unsafe {
+        let library = Library::open(Some("libcuda.so.1"), RTLD_NOW | libc::RTLD_NOLOAD).ok()?;
+        let library = std::mem::ManuallyDrop::new(library);
+        let (get, set) = (library.get(b"cuCtxGetCurrent"), library.get(b"cuCtxSetCurrent"));
+        Some(Driver { get: *get.ok()?, set: *set.ok()? })
+    };
+    DRIVER.get_or_init(find).as_ref()
+}
+
+/// A CUDA context, or none.
+#[derive(Clone, Copy)]
+pub struct Gpu(Pointer);
+
+impl Gpu {
+    pub fn of_this_thread() -> Gpu {
+        let mut context = Pointer::NULL;
+        // SAFETY: the result has a valid place, which an error leaves alone.
+        driver().map(|it| unsafe { (it.get)(&mut context) });
+        Gpu(context)
+    }
+
+    /// Only for a thread of ours. If it fails, so will the call that needs the context.
+    pub fn enter(self) {
+        // SAFETY: NCCL's contexts are their devices' primary ones, whose handles last as long as the process.
+        driver().map(|it| unsafe { (it.set)(self.0) });
+    }
+}
