@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Undone,** since it gave [a wrong answer](../open/Z3-an-export-becomes-the-checkpoint.md).
+**Undone,** since it gave [a wrong answer](Z3-an-export-becomes-the-checkpoint.md).
 
 **Second fix.** After a notice, Python takes the CRC of the state at each commit. The program's end saves only a state that still has it, and an exit code other than 0 and 143 takes that save back. In Rust and C the program must still close or save: it may hold a lock across a commit that `save` needs.
 

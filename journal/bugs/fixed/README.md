@@ -664,3 +664,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [The plugin for NCCL used memory that NCCL had taken back](NP1-the-plugin-uses-memory-that-was-taken-back.md)
 - [The plugin for NCCL opened no lane through a plugin that needs a CUDA context](NP2-the-plugin-opens-lanes-without-a-context.md)
 - [A later communicator took fused NICs for physical ones](NP3-fused-nics-pass-for-physical-ones.md)
+- [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
+- [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
+- [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)

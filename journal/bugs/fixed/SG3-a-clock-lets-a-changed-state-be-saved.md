@@ -1,5 +1,7 @@
 # A clock in the state lets a state that no commit had be saved
 
+Superseded: [no changed byte is excused any more](SG5-close-saves-a-changed-pickle-that-has-a-clock.md), and such a program calls `save_now()`.
+
 **Found by** an independent check of the fixes to pre-emption. It came with the fixes of B7 and SV5.
 
 **How it showed.** A state has an epoch, a batch, and seconds that are kept after the block. On SIGTERM the lines after the inner loop move to the next epoch. That was saved at exit, so the job resumed after 100,000 batches instead of 10.

@@ -1,10 +1,12 @@
 # `close()` after SIGTERM did not save a state that has a clock in it
 
+Superseded: [no changed byte is excused any more](SG5-close-saves-a-changed-pickle-that-has-a-clock.md), and such a program calls `save_now()`.
+
 **Found by** an independent check of the latest fixes. It was a regression.
 
 **How it showed.** The last commit was lost, and the rank said so.
 
-**Cause.** `close()` took any change of the bytes since the commit for [an export's](../open/Z3-an-export-becomes-the-checkpoint.md).
+**Cause.** `close()` took any change of the bytes since the commit for [an export's](Z3-an-export-becomes-the-checkpoint.md).
 
 **Fix.** `save` runs twice at a commit that follows a notice. If the two differ, `close()` compares nothing and saves, as in 0.1.0.
 

@@ -8,7 +8,7 @@ Partly fixed. At first: so it was for every `Replica`.
 
 **Cause.** Only code inside a loop could hand the state on.
 
-**Fix.** If a fault's error ends the script in every replica that is whole, its ranks are [spent](../../design/tied-replicas.md). They give the state in which the last loop ended, with that loop open, so nothing that the script has done since is in it ([Z3](Z3-an-export-becomes-the-checkpoint.md)). With no heir, as under `--restart-job`, they save it.
+**Fix.** If a fault's error ends the script in every replica that is whole, its ranks are [spent](../../design/tied-replicas.md). They give the state in which the last loop ended, with that loop open, so nothing that the script has done since is in it ([Z3](../fixed/Z3-an-export-becomes-the-checkpoint.md)). With no heir, as under `--restart-job`, they save it.
 
 **What failed.** At first each such rank waited for an heir. After a broadcast among some ranks, the others waited for it in a barrier, for ever. A rank whose mate had died could also have saved its shard from before those lines, beside others' from after them. So a rank stays only if all that are left meet it in a barrier. The last holder always does.
 

@@ -5,9 +5,7 @@
 - [An exception in every holder of a shard saves nothing](K3-sigterm-kills-the-loaders-workers.md)
 - [In long work between iterations, a SIGTERM handler that exits may run before the save](M3-a-handler-runs-before-the-save.md)
 - [A job doesn't go back just after a rank has finished early](K20-nfs-hides-the-newest-checkpoint.md)
-- [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
 - [Under an adapter, or after a `break`, a `stop()` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
-- [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
 - [After its agent's death, a pre-empted voter doesn't save while another shard's only host is silent](RK3-a-voter-with-a-new-agent-waits-for-a-silent-shard.md)
 - [If a host is cut off in a vote and the whole job is then pre-empted, its shards may not make a checkpoint](RL3-a-cut-off-voter-saves-another-iteration.md)
 - [With no checkpoints, a rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
@@ -52,7 +50,6 @@
 - [Under Accelerate, a replacement that leaves out one of several equal phases goes astray](GS8-a-replacement-that-leaves-an-equal-phase-out.md)
 - [Under Accelerate, a replacement that leaves out a phase is refused if a barrier follows that phase's last save](AC5-a-replacement-that-leaves-an-ending-phase-out-is-refused.md)
 - [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
-- [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [A forked child dies if it touches shared arrays beyond 64 MiB](X3-a-forked-child-dies-if-it-touches.md)
 - [The trial heal needs a second copy of the optimizer's state on the GPU](G6-the-trial-heal-needs-a-second-copy.md)
 - [Two jobs that one thread steps by turns can deadlock after a restart](CI1-two-jobs-on-one-thread-deadlock-after-a-restart.md)

@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `arguments` | whether a launch has the arguments of the run that it resumes |
 //! | `claim` | that all ranks have one folder, and that no other job uses it |
-//! | `fingerprint` | whether a program that ends has changed its state since its last commit |
 //! | `folder` | the files' names, and the order of writes, syncs and renames |
 //! | `format` | the bytes of one file |
 //! | `generations` | that a run outranks earlier ones which have yet to save |
@@ -20,7 +19,6 @@
 
 mod arguments;
 mod claim;
-mod fingerprint;
 mod folder;
 mod format;
 mod generations;
@@ -41,7 +39,6 @@ mod turns;
 mod votes;
 
 pub(crate) use self::claim::Claim;
-pub(crate) use self::fingerprint::{Commits, Excused, Fingerprint};
 pub(crate) use self::folder::{Folder, Unread};
 pub(crate) use self::format::Header;
 pub(crate) use self::snapshot::Snapshot;

@@ -1,10 +1,14 @@
 //! The saves that can't wait until the program next enters an iteration, since it may never do so.
+//!
+//! Between iterations a program may swap other weights in, or scale them for an export. So there a state is saved only if the
+//! program asks for that, or if it has the very bytes that it had right after the last `update`.
 
 use std::cell::RefCell;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::thread;
 
+use driftsum_ipc::checksum;
 use driftsum_protocol::StateName;
 use driftsum_protocol::client::REPORT_EVERY;
 use driftsum_protocol::local::EndsBy;
@@ -13,7 +17,9 @@ use super::saving::Saver;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::Result;
-use crate::checkpoints::{Excused, Fingerprint};
+
+/// The size and the CRC of each part of a state.
+pub(super) type Fingerprint = Vec<(usize, u32)>;
 
 thread_local! {
     /// The jobs in which this thread has entered an iteration.
@@ -48,10 +54,10 @@ impl Session {
             }
             return Ok(());
         }
-        if self.is_as_noted(Excused::Blocks)? == Some(false) {
-            return Ok(());
+        match self.unchanged_state()? {
+            Some(_) => self.save_if(|client| client.poll_last_save(false)),
+            None => Ok(()),
         }
-        self.save_if(|client| client.poll_last_save(false))
     }
 
     /// See [`Client::kept_state`]. Nothing if the job has finished, or has saved for its pre-emption already.
@@ -67,52 +73,37 @@ impl Session {
             && let Some(state) = self.with_client(|client| client.parting_state())
         {
             let print = self.fingerprint()?;
-            saver.commits.lock().note(state, print);
-        }
-        Ok(())
-    }
-
-    /// The program is about to enter an iteration.
-    pub(super) fn note_entry(&self) -> Result<()> {
-        if let Some((saver, _)) = self.noted().filter(|it| it.0.commits.lock().is_fresh) {
-            let print = self.fingerprint()?;
-            saver.commits.lock().learn_from_entry(&print);
+            *saver.fingerprint.lock() = Some((state, print));
         }
         Ok(())
     }
 
     fn fingerprint(&self) -> Result<Fingerprint> {
-        Ok(Fingerprint::of(&self.parts()?))
+        let parts = self.parts()?;
+        Ok(parts.iter().map(|it| (**it).as_ref()).map(|it| (it.len(), checksum::crc(it))).collect())
     }
 
-    /// Nothing if the state needs no save, or its commit came before the notice.
-    fn noted(&self) -> Option<(&Saver, StateName)> {
-        let saver = self.saver.get().filter(|_| !self.is_forked() && !self.sharing.is_locked())?;
-        let state = saver.commits.lock().last()?;
-        (Some(state) == self.with_client(|it| it.parting_state())).then_some((saver, state))
-    }
-
-    fn is_as_noted(&self, excused: Excused) -> Result<Option<bool>> {
-        let Some((saver, state)) = self.noted() else { return Ok(None) };
-        let print = self.fingerprint()?;
-        if !saver.commits.lock().is_last(&print, excused) {
-            let twin = self.fingerprint()?;
-            saver.commits.lock().learn_from_twins(&print, &twin);
-        }
-        let is_same = saver.commits.lock().is_last(&print, excused);
-        if !is_same {
+    /// The state that needs a save, if the program still has it as it was [noted](Session::note_state).
+    fn unchanged_state(&self) -> Result<Option<StateName>> {
+        let saver = self.saver.get().filter(|_| !self.is_forked() && !self.sharing.is_locked());
+        let Some(saver) = saver else { return Ok(None) };
+        let due = self.with_client(|it| it.parting_state());
+        let noted = saver.fingerprint.lock().clone().filter(|it| Some(it.0) == due);
+        let Some((state, print)) = noted else { return Ok(None) };
+        if print != self.fingerprint()? {
             self.say(&format!(
                 "leaves its last commit unsaved, since save() gives another state than it did \
-                 after {} iterations",
+                 after {} iterations. If that state is good, call save_now()",
                 state.count
             ));
+            return Ok(None);
         }
-        Ok(Some(is_same))
+        Ok(Some(state))
     }
 
     /// See [`crate::Communicator::save_if_unchanged`].
     pub fn save_if_unchanged(&self) -> Result<()> {
-        if self.is_as_noted(Excused::Values)? == Some(true) {
+        if self.unchanged_state()?.is_some() {
             self.save_if(|client| client.poll_last_save(false))?;
             self.await_writes()?;
         }
@@ -121,10 +112,8 @@ impl Session {
 
     /// The same, for a program whose exit code is not known yet.
     pub fn save_at_exit_if_unchanged(&self) -> Result<()> {
-        match (self.is_as_noted(Excused::Values)?, self.noted()) {
-            (Some(true), Some((_, state))) => self.copy_for_exit(state),
-            _ => self.kept_state().map_or(Ok(()), |state| self.copy_for_exit(state)),
-        }
+        let state = self.unchanged_state()?.or_else(|| self.kept_state());
+        state.map_or(Ok(()), |state| self.copy_for_exit(state))
     }
 
     /// See [`crate::Communicator::save_now`].

@@ -9,10 +9,11 @@ use std::time::Instant;
 use driftsum_protocol::{Generation, StateName};
 use parking_lot::Mutex;
 
+use super::last_copy::Fingerprint;
 use super::sweeper::with_signals_blocked;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
-use crate::checkpoints::{Claim, Commits, Folder, Header, Snapshot, Unread};
+use crate::checkpoints::{Claim, Folder, Header, Snapshot, Unread};
 use crate::{Error, Part, Result};
 
 pub(super) struct Saver {
@@ -33,7 +34,8 @@ pub(super) struct Saver {
     vouched: Mutex<Option<(StateName, u32, u64)>>,
     /// The checkpoint that this rank's replica has agreed on, until the rank reads one as it enters.
     pub agreed: Mutex<Option<StateName>>,
-    pub commits: Mutex<Commits>,
+    /// See [`Session::note_state`].
+    pub fingerprint: Mutex<Option<(StateName, Fingerprint)>>,
     /// See [`Session::copy_for_exit`].
     for_exit: Mutex<Option<(StateName, Snapshot<'static>)>>,
 }
@@ -52,7 +54,7 @@ impl Saver {
             digest,
             vouched,
             agreed,
-            commits: Mutex::default(),
+            fingerprint: Mutex::default(),
             for_exit: Mutex::default(),
         })
     }

@@ -68,7 +68,7 @@ impl<D: Driver> Client<D> {
             self.overdue.next_report = now + REPORT_EVERY.min(self.timeout.max(LOOK_EVERY));
             self.save_when_possible();
             let until = match self.saves.is_overdue {
-                true => "it has saved them",
+                true => "it has saved them, or the job goes on",
                 false => "the job goes on",
             };
             self.overdue.report = Some(format!(

@@ -105,17 +105,14 @@ impl<D: Driver> Client<D> {
         self.begin_copy(is_due)
     }
 
-    /// The state that the driver must save in the middle of a wait that may never end: for the outcome of a vote, or for a call
-    /// between iterations. Only `update` and `load` change the state, so it is that of the last commit.
+    /// The state that the driver must save in the wait for a vote's outcome, which may never end. `save` may share the body's
+    /// buffers and locks, so it runs there only if the program has allowed that, or else by a [pledge](Client::poll_pledge).
     ///
-    /// But `save` may share the body's buffers and locks. So it runs in a vote only if the program has allowed that, or else by
-    /// a [pledge](Client::poll_pledge).
+    /// It never runs in a call between iterations, where the program may have swapped other weights in.
     pub fn poll_save_in_wait(&mut self) -> Option<StateName> {
         let saves = &self.saves;
-        let is_whole = match self.participant.stage() {
-            Stage::Deciding => saves.can_save(SavePlace::Vote),
-            _ => !saves.saves_only_on_entry && self.blocks.attempt().is_none(),
-        };
+        let is_whole =
+            self.participant.stage() == Stage::Deciding && saves.can_save(SavePlace::Vote);
         let is_due = saves.is_overdue && saves.writing.is_empty();
         let is_wanted = is_due || saves.must_hurry && saves.asked > 0;
         (is_wanted && is_whole && !saves.is_copying).then(|| self.begin_copy(is_due))?
@@ -223,11 +220,12 @@ impl<D: Driver> Client<D> {
         }
     }
 
-    /// A program that can save only as it enters must get there, so its calls on the way fail as if they had lost a rank.
+    /// The program must get to its next entry to save, so its calls on the way fail as if they had lost a rank.
     pub(super) fn check_may_wait_outside(&self) -> Result<(), Failure> {
-        let text =
-            "this call can't wait for a silent host, since this one has had SIGTERM and must save";
-        let is_held_up = self.saves.must_hurry && self.saves.saves_only_on_entry;
+        let text = "this call can't wait for a silent host, since this one has had SIGTERM and must save. \
+             Catch this error, and go on to the next iteration";
+        let saves = self.saves.saves_only_on_entry || self.settings.checkpoints.is_some();
+        let is_held_up = self.saves.must_hurry && saves;
         match is_held_up && self.blocks.attempt().is_none() && !self.participant.is_aborted() {
             true => Err(Failure::new(ErrorKind::Incomplete, text)),
             false => Ok(()),

@@ -1,6 +1,6 @@
 # A call that waits between iterations may save weights that were only swapped in
 
-Partly fixed. At first: a save in a vote spoilt the update.
+At first: a save in a vote spoilt the update.
 
 **Found by** an independent check of the promises (PA3).
 
@@ -14,8 +14,10 @@ Partly fixed. At first: a save in a vote spoilt the update.
 
 **Cost.** A rank that is killed without notice in an overdue vote has not saved. A save after SIGTERM still deadlocks if the body holds a lock that `save` needs.
 
-**What is left.** On the plain API, `save` runs in a call between iterations that outlasts `timeout`, or that a silent host holds up after SIGTERM. A program that has swapped other weights in resumes from those: `copies/call_in_an_evaluation_saves_swapped_weights.py`, expected to fail. d2df974d saved nothing there.
+**What was left.** On the plain API, `save` ran in a call between iterations that outlasts `timeout`, or that a silent host holds up after SIGTERM. A program that has swapped other weights in resumes from those: `copies/call_in_an_evaluation_saves_swapped_weights.py`. d2df974d saved nothing there.
 
 That program breaks the rule that only `update` and `load` change the state, and makes the same calls as one that keeps it: see [the design](../../design/which-state-is-saved.md). To fail the call instead, as `Replica` does, would lose the state of a program that keeps the rule and doesn't catch the error. A save in a vote is now rare, and [can't split a checkpoint](../../design/saving-in-a-vote.md).
 
 **Tried.** A build that fails the call, and saves at the next entry, passed the reproducer. A program that keeps the rule and doesn't catch the error then resumed from 0 of 20 commits. To save that one as its error ends it would bring the bug back for one that swaps and doesn't catch: both make the same calls, and end in the same way.
+
+**Second fix.** That build's rule after all: `save` never runs in a call between iterations. After SIGTERM, a call that a silent host holds up raises `Incomplete`, and the rank saves at its next entry. A program that doesn't catch the error resumes from its last checkpoint, with right results. See [the decision](../../design/which-state-is-saved.md).

@@ -1,6 +1,6 @@
 # A state that is changed after training may become the checkpoint
 
-Partly fixed. At first: weights that an export had scaled became the last commit's checkpoint.
+At first: weights that an export had scaled became the last commit's checkpoint.
 
 **Found by** an independent check of the fixes that keep the last copy. It was a regression.
 
@@ -12,12 +12,14 @@ Partly fixed. At first: weights that an export had scaled became the last commit
 
 **Test.** Both reproducers.
 
-**Cost.** [B7](../fixed/B7-only-close-saves-after-sigterm.md) was open again, until its second fix.
+**Cost.** [B7](B7-only-close-saves-after-sigterm.md) was open again, until its second fix.
 
 **Second fix.** If the notice came before the last commit, `close()` compares the state with that commit's CRC, and leaves a changed one unsaved (`tests/launcher/test_notice_saves.py`).
 
-**What is left.** If it comes later there is no CRC: `copies/close_after_an_export_saves_the_exported_state.py`, expected to fail. That program makes the same calls as one that leaves its state alone, whose last copy must be saved. Only a pass over the state at every commit could tell them apart.
+**What was left.** If it comes later there is no CRC: `copies/close_after_an_export_saves_the_exported_state.py`. That program makes the same calls as one that leaves its state alone, whose last copy must be saved. Only a pass over the state at every commit could tell them apart.
 
-So no fix is possible without that cost: see [the design](../../design/which-state-is-saved.md), which also says why a narrower rule was not taken. The program breaks the API's rule that only `update` and `load` change the state. To export a copy, or to close first, is safe.
+So no rule serves both without that cost. The program breaks the API's rule that only `update` and `load` change the state. To export a copy, or to close first, is safe.
 
 **Tried.** A build whose `close()` saves only with a CRC passed the reproducer. The same program without the scaling then made all its 20 commits again. To skip the save only where the launcher would exit with 0 is no better: it exits with 143 if the ranks work on for 10 s after `close()`, which nobody knows yet.
+
+**Third fix.** That build's rule after all: `close()` saves only a state that has its commit's CRC. A program that wants its last commits kept calls `save_now()` after its loop. See [the decision](../../design/which-state-is-saved.md).
