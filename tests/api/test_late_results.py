@@ -136,9 +136,10 @@ def test_a_caller_that_knows_of_the_timeout_has_its_array_until_it_waits(launch,
         MEMORY.array[:] = np.nan
 
     job = time_out_unheard(launch)
+    job[0].run(lambda comm: setattr(MEMORY, "later", comm.barrier_async()))
     job[0].run(learn_and_scribble)
     job[1].start(lambda comm: (step(comm, SIZE), comm.barrier()))
-    job[0].start(lambda comm: comm.barrier_async().wait(HANG_SECONDS))
+    job[0].start(lambda _: MEMORY.later.wait(HANG_SECONDS))
     job[0].error(driftsum.ConfigError, "held back")
     assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
     job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
@@ -214,36 +215,30 @@ def test_a_callback_may_wait_again_by_another_callback_or_for_a_call_of_its_own(
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
-@pytest.mark.parametrize("then", ["waits again", "needs its peer", "waits for the second"])
-def test_a_call_like_an_unclaimed_one_is_held_up_but_never_stalls(launch, is_shared, then):
-    def start_both(comm):
-        MEMORY.arrays = [(comm.empty if is_shared else np.empty)(SIZE, np.float32) for _ in "ab"]
-        for array in MEMORY.arrays:
-            array[:] = data(comm.rank, 0, SIZE)
-        MEMORY.first = comm.all_reduce_async(MEMORY.arrays[0])
+@pytest.mark.parametrize("which", [0, 1], ids=["an earlier bucket", "the same bucket"])
+def test_a_retry_with_a_copy_is_refused_and_uses_no_step(launch, is_shared, which):
+    sizes = SIZE, SIZE // 2
+
+    def retry(comm):
+        MEMORY.arrays = [(comm.empty if is_shared else np.empty)(it, np.float32) for it in sizes]
+        for number, array in enumerate(MEMORY.arrays):
+            array[:] = data(comm.rank, number, len(array))
+        copy = MEMORY.arrays[which].copy()
+        MEMORY.handles = [comm.all_reduce_async(it) for it in MEMORY.arrays]
         with pytest.raises(driftsum.Timeout):
-            MEMORY.first.wait(0.01)
-        MEMORY.arrays[1][:] = data(comm.rank, 1, SIZE)
-        MEMORY.second = comm.all_reduce_async(MEMORY.arrays[1])
+            MEMORY.handles[-1].wait(0.01)
+        with pytest.raises(driftsum.ConfigError, match="has used no step"):
+            comm.all_reduce_async(copy)
 
     def finish(comm):
-        if then == "needs its peer":
-            comm.recv(np.zeros(1), 1)
-        elif then == "waits for the second":
-            with pytest.raises(driftsum.ConfigError, match="held back"):
-                MEMORY.second.wait()
-        for array, handle in zip(MEMORY.arrays, [MEMORY.first, MEMORY.second], strict=True):
+        for array, handle in zip(MEMORY.arrays, MEMORY.handles, strict=True):
             check_sum(comm, array, handle.wait())
-
-    def peer(comm):
-        step(comm, SIZE), step(comm, SIZE)
-        if then == "needs its peer":
-            comm.send(np.ones(1), 0)
+        step(comm, SIZE)
 
     job = launch([[0], [1]])
-    job[0].run(start_both)
+    job[0].run(retry)
     job[0].start(finish)
-    job[1].start(peer)
+    job[1].start(lambda comm: [step(comm, it) for it in (*sizes, SIZE)])
     job.results()
 
 

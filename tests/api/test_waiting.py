@@ -1,6 +1,7 @@
 """Timeouts, Ctrl-C, callbacks, and an agent that freezes or dies."""
 
 import gc
+import itertools
 import os
 import queue
 import signal
@@ -34,12 +35,12 @@ def check_unchanged_and_scribble(comm):
     MEMORY.array[:] = np.nan
 
 
-def check_held_back(comm):
-    with pytest.raises(driftsum.ConfigError, match="held back"):
-        MEMORY.later.wait(HANG_SECONDS)
-    for again in (comm.all_reduce, comm.all_reduce_async):
+def check_refused(comm):
+    for call, array in itertools.product(
+        (comm.all_reduce, comm.all_reduce_async), (MEMORY.array, np.ones(3))
+    ):
         with pytest.raises(driftsum.ConfigError, match="was not made"):
-            again(MEMORY.array)
+            call(array)
 
 
 def wait_again(comm):
@@ -69,14 +70,11 @@ def test_a_call_that_timed_out_keeps_its_step_and_its_bytes(launch, shared):
 
     job[2].run(lambda comm: step(comm, SIZE))
     job[1].result()
-    # Later calls queue behind it, and its result waits until it is asked for.
-    job[0].run(lambda comm: setattr(MEMORY, "later", comm.barrier_async()))
-    assert [report.step for report in job.run(lambda comm: comm.barrier(), [1, 2])] == [1, 1]
-    job[0].run(check_held_back)
+    # No later call is made, and its result waits until it is asked for.
+    job[0].run(check_refused)
     assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
     job[0].run(wait_again)
-    assert job[0].run(lambda _: MEMORY.later.wait().step) == 1
-    assert [report.step for report in job.run(step)] == [2] * 3
+    assert [report.step for report in job.run(step)] == [1] * 3
 
 
 @both_memories

@@ -308,8 +308,9 @@ def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_w
             output.fill_(-1)
 
     def go_on(_):
-        with pytest.raises(driftsum.ConfigError, match="held back"):
-            MEMORY.comm.barrier_async().wait()
+        with pytest.raises(driftsum.ConfigError, match="was not made"):
+            MEMORY.comm.barrier_async()
+        MEMORY.comm.group([0, 1]).barrier()
         assert values(*MEMORY.outputs) == [[-1]] * 3
         MEMORY.handle.wait()
         return values(*MEMORY.outputs)
@@ -317,7 +318,7 @@ def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_w
     job[0].run(time_out)
     job[1].run(gather)
     job[0].run(time_out_half_done)
-    job[1].start(lambda _: [gather(_), gather(_), MEMORY.comm.barrier()])
+    job[1].start(lambda _: [gather(_), gather(_), MEMORY.comm.group([0, 1]).barrier()])
     assert job[0].run(go_on) == [[1, 10]] * 3
 
 
