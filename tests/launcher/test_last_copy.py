@@ -110,11 +110,18 @@ def test_a_holder_with_no_folder_outwaits_its_timeout(hosts, tmp_path, place):  
     assert "Traceback" not in job.logs()
 
 
-@pytest.mark.parametrize("place", ["body", "between"])
-def test_a_holder_gets_its_timeout_once_it_has_saved(hosts, tmp_path, place):  # noqa: F811
-    job = beside_a_silent_host(hosts, place, timeout=10, checkpoints=tmp_path / "store")
+def test_a_holder_gets_its_timeout_once_it_has_saved(hosts, tmp_path):  # noqa: F811
+    job = beside_a_silent_host(hosts, "body", timeout=10, checkpoints=tmp_path / "store")
     job.until(0, "Traceback")
     assert saved(tmp_path / "store") == [5], job.logs()
+
+
+def test_a_holder_outwaits_its_timeout_between_iterations(hosts, tmp_path):  # noqa: F811
+    job = beside_a_silent_host(hosts, "between", timeout=10, checkpoints=tmp_path / "store")
+    job.until(0, "may have the last copy of 5 iterations")
+    job.launchers[0].terminate()
+    assert job.exit_codes(0) == [143] and saved(tmp_path / "store") == [5], job.logs()
+    assert "Traceback" not in job.logs()
 
 
 @pytest.mark.parametrize("place", ["vote", "between"])

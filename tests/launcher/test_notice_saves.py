@@ -61,7 +61,10 @@ def test_a_program_that_trains_on_saves_its_last_good_commit(tmp_path, ending, l
     assert f"has {due} {due}.0" in resumed, output + resumed
 
 
-@pytest.mark.parametrize(("ending", "lost"), [("", 0), ("state /= 1000", 1)])
+@pytest.mark.parametrize(
+    ("ending", "lost"),
+    [("", 1), ("state /= 1000", 1), ("comm.save_now(); state /= 1000; comm.close()", 0)],
+)
 def test_a_count_that_is_kept_after_the_block_hides_no_export(tmp_path, ending, lost):
     counts = """
     steps, bare_step = numpy.zeros(1), step
@@ -81,7 +84,7 @@ def test_a_count_that_is_kept_after_the_block_hides_no_export(tmp_path, ending, 
 
 @pytest.mark.parametrize(
     ("ending", "lost"),
-    [("", 0), ("more['epoch'] = 1", 1), ("more['epoch'] = 1; comm.close()", 1)],
+    [("comm.save_now()", 0), ("more['epoch'] = 1", 1), ("more['epoch'] = 1; comm.close()", 1)],
 )
 def test_values_that_are_kept_after_the_block_hide_no_other(tmp_path, ending, lost):
     keeps = """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python
 """Between iterations a program waits for new data, or for the flag of its SIGTERM handler.
 
-A scheduler signals all processes. The handler must run, so that `close()` saves. Instead the
+A scheduler signals all processes. The handler must run, so that the rank saves. Instead the
 launcher waits for the rank, and the rank for its handler, until the scheduler kills both. The
 control installs the handler after the first iteration. --launchers signals only those.
 """
@@ -26,6 +26,7 @@ while not notices:
     note("commit", count=int(weights[0]))
     while weights[0] >= 20 and not notices:
         time.sleep(0.05)
+comm.save_now()
 comm.close()
 """
 

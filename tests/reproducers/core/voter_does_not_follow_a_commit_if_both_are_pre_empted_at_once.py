@@ -26,7 +26,10 @@ with driftsum.init() as comm:
             if it.number == 5:
                 note("summed")
                 wait_for("computed" if RANK else ".")
-        comm.barrier()
+        try:
+            comm.barrier()
+        except driftsum.Incomplete:
+            pass
 """
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python
 """A script handles SIGTERM by leaving its loop, and closes. Its `save` includes the time spent.
 
-`close()` must save the last commit. With --control `save` gives the same bytes each time.
+`save_now()` must save the last commit. With --control `close()` must, and
+`save` gives the same bytes each time.
 """
 
 import signal
@@ -25,6 +26,7 @@ with driftsum.init(replica_size=1) as comm:
             time.sleep(0.05)
             comm.barrier()
         print(f"committed {{comm.committed}}")
+    {"" if CONTROL else "comm.save_now()"}
 """)
 (job := Job("-n 2 --restart", checkpoints="run")).until("committed 20\n")
 job.end(signal.SIGTERM)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python
 """A script handles SIGTERM by leaving its loop, and closes. Its `save` has a count of its own.
 
-`close()` must save the last commit. With --control `save` leaves that count out.
+`save_now()` must save the last commit. With --control `close()` must, and
+`save` leaves that count out.
 """
 
 import signal
@@ -26,6 +27,7 @@ with driftsum.init(replica_size=1) as comm:
             comm.barrier()
         steps += 1
         print(f"committed {{comm.committed}}")
+    {"" if CONTROL else "comm.save_now()"}
 """)
 (job := Job("-n 2 --restart", checkpoints="run")).until("committed 20\n")
 job.end(signal.SIGTERM)
