@@ -136,20 +136,20 @@ def test_one_shared_array_in_two_calls_at_once_binds_its_bytes_to_both(launch):
     def start(comm):
         array = comm.empty(500_000)
         array[:] = 1
-        return array, [comm.all_reduce_async(array) for _ in range(2)]
+        return array, [comm.all_reduce_async(array, borrow=it) for it in (True, False)]
 
     def early(comm):
         array, handles = start(comm)
         comm.group([0, 1]).barrier()
         handles[1].wait()
-        return set(array)
+        return {*array, *handles[0].wait().result}
 
     def late(comm):
         comm.group([0, 1]).barrier()
         arrays = [np.ones(500_000, np.float32) for _ in range(2)]
         for array in arrays:
             comm.all_reduce(array)
-        return set(arrays[1])
+        return {*arrays[0], *arrays[1]}
 
     job = launch([[0], [1]])
     job[0].start(early)
