@@ -83,3 +83,52 @@ fn a_border_outlasts_the_host_that_it_begins_at() {
     let crossed = crossed_buffers(&run(&[4, 4], 500_000, crash));
     assert!(crossed < 2.5, "{crossed:.2} buffers");
 }
+
+fn run_file(text: &str, seed: u64) -> Report {
+    let scenario = Scenario::parse(text).unwrap();
+    let report = run_scenario(&scenario, &Machines::default(), seed, None, |_| {});
+    assert_eq!(report.stopped, None);
+    report
+}
+
+#[test]
+fn hosts_that_start_in_a_storm_of_page_faults_are_taken_for_no_site() {
+    let storm = include_str!("../../../scenarios/storm.toml")
+        .replace("steps = 6", "steps = 3")
+        .replace("16000000", "4000000");
+    for seed in 0..3 {
+        let report = run_file(&format!("seed = {seed}\n{storm}"), seed);
+        assert_eq!(report.steps[2].epoch, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_site_of_one_or_two_hosts_costs_a_large_job_nothing() {
+    for sites in [[21, 1, 26], [21, 2, 25]] {
+        let text = format!(
+            "hosts = 48\nsites = {sites:?}\nsite_rtt_ms = 4\nrtt_ms = 0.3\nrails = 2\nrail_mbit = 125
+            steps = 2\nbytes = 10000000\ncompute_ms = 2000"
+        );
+        let step = run_file(&text, 0).steps.remove(1);
+        assert!(step.wait_s < 1.15 * step.floors.physical, "{sites:?}: {step}");
+    }
+}
+
+/// The steps follow each other at once and take seconds, so the sites are found in the middle of one.
+#[test]
+fn no_step_is_sent_again_for_a_border() {
+    for (job, seed) in
+        ["", "replicas = 8\ntransactions = true"].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let text = format!(
+            "hosts = 8\nsites = [4, 4]\nsite_rtt_ms = 40\nrail_mbit = 50\nsteps = 4\nbytes = 4000000
+            compute_ms = 0\nevents = [{{ step = 0, kind = 'late', ranks = [5], delay_ms = 1500 }}]\n{job}"
+        );
+        let report = run_file(&text, seed);
+        let epochs = Vec::from_iter(report.steps.iter().map(|step| step.epoch));
+        assert_eq!((epochs[0], epochs[3]), (0, 1), "{epochs:?} in [{job}]");
+        let ideal_bytes: u64 = report.steps.iter().map(|step| step.ideal_bytes).sum();
+        let sent = report.wire_bytes as f64 / ideal_bytes as f64;
+        assert!(sent < 1.07, "{sent:.3} times the ideal bytes in [{job}]");
+    }
+}

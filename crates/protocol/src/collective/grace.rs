@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::CommitLog;
 use super::transfer::Transfers;
-use crate::membership::Reports;
+use crate::membership::{Haste, Reports};
 use crate::{GroupId, Memory, Step, Time};
 
 /// Steps that get no frame for this long may be waiting for the view change itself. It outlasts TCP's
@@ -26,17 +26,24 @@ pub(super) struct Grace {
 }
 
 impl Grace {
-    /// Covers the steps that need nothing more from this host's ranks, until `limit` at the latest.
-    pub fn new<M: Memory>(limit: Time, logs: &Logs<M>, open: &Transfers<M>) -> Grace {
+    /// Covers the steps that need nothing more from this host's ranks. Without haste, it covers all that are open.
+    pub fn new<M: Memory>(haste: Haste, logs: &Logs<M>, open: &Transfers<M>) -> Grace {
         let end_of = |(&group, log): (&GroupId, &CommitLog<_>)| {
-            let is_whole = |&step: &Step| open.get(group, step).is_some_and(|it| it.is_offered());
-            Some((group, (log.prepared()..).take_while(is_whole).last()? + 1))
+            let is_covered = |&step: &Step| {
+                open.get(group, step).is_some_and(|it| it.is_offered() || haste == Haste::None)
+            };
+            Some((group, (log.prepared()..).take_while(is_covered).last()? + 1))
         };
         let ends = Vec::from_iter(logs.iter().filter_map(end_of));
         if !ends.is_empty() {
             tracing::debug!("a view change waits for the steps under way");
         }
-        Grace { ends, limit }
+        Grace { ends, limit: Time::MAX }
+    }
+
+    /// Something waits for the view change, so the steps get no longer than this.
+    pub fn end_by(&mut self, limit: Time) {
+        self.limit = self.limit.min(limit);
     }
 
     /// Whether to go on waiting. `reports` are those of the hosts that have wedged.

@@ -1,6 +1,6 @@
 //! A view as it applies to one group: which hosts take part, where they stand in the grid, and who is in each sum.
 
-use crate::grid::Grid;
+use crate::grid::{Grid, absorb_small};
 use crate::types::Set;
 use crate::view::View;
 use crate::wire::EpochTag;
@@ -52,6 +52,7 @@ impl GroupView {
         let racks = Vec::from_iter(hosts.iter().map(|&host| view.agent(host)?.rack));
         let sites = Vec::from_iter(hosts.iter().map(|&host| view.site_of(host)));
         let present = |at| takes_part[at as usize];
+        let (racks, sites) = (absorb_small(racks, present), absorb_small(sites, present));
         let spans_sites = sites.iter().any(|&site| site != sites[0]);
         let grid = match spans_sites {
             true => Grid::following(&sites, present),

@@ -25,11 +25,13 @@ pub(super) struct BaseRtt {
     /// In this period, and in the one before.
     least: [Duration; 2],
     since: Time,
+    /// The least round trip of a message since [`BaseRtt::take_fresh`].
+    fresh: Option<Duration>,
 }
 
 impl BaseRtt {
     pub fn new(now: Time) -> BaseRtt {
-        BaseRtt { least: [Duration::MAX; 2], since: now }
+        BaseRtt { least: [Duration::MAX; 2], since: now, fresh: None }
     }
 
     /// Zero until there is a sample.
@@ -39,6 +41,17 @@ impl BaseRtt {
             .unwrap_or_default()
     }
 
+    pub fn take_fresh(&mut self) -> Option<Duration> {
+        self.fresh.take()
+    }
+
+    /// A message has just made this round trip.
+    pub fn handle_ack(&mut self, now: Time, rtt: Duration) {
+        self.fresh = Some(self.fresh.map_or(rtt, |it| it.min(rtt)));
+        self.observe(now, rtt);
+    }
+
+    /// Takes in a sample, which may be an old one of the kernel's.
     pub fn observe(&mut self, now: Time, rtt: Duration) {
         if now > self.since + tuning::BASE_RTT_WINDOW {
             (self.least, self.since) = ([rtt, self.least[0]], now);

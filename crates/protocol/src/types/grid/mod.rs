@@ -4,6 +4,7 @@ mod ragged;
 
 use std::ops::Range;
 
+pub(crate) use self::ragged::absorb_small;
 use self::ragged::{Ragged, index_in};
 
 /// Up to this many hosts form a single row. More lanes than that would overflow a switch port's buffer.

@@ -22,6 +22,33 @@ pub(super) fn index_in(starts: &[u32], at: u32) -> u32 {
     starts.partition_point(|&start| start <= at).saturating_sub(1) as u32
 }
 
+/// The same places, but a run of very few hosts counts as part of the larger run before it, or else of the first.
+///
+/// The hosts of a row share the contacts with all other rows. A host with a row to itself would need lanes to every host of
+/// the job, would own every slice, and would have nobody to relieve it.
+pub(crate) fn absorb_small<P: Copy + PartialEq>(
+    mut places: Vec<P>,
+    present: impl Fn(u32) -> bool,
+) -> Vec<P> {
+    if places.iter().all(|&place| place == places[0]) {
+        return places;
+    }
+    let usual = Grid::new(places.len() as u32, present);
+    let present = usual.rows.concat();
+    let runs = Vec::from_iter(present.chunk_by(|&a, &b| places[a as usize] == places[b as usize]));
+    // Each of its hosts then has at most two usual rows' worth of contacts.
+    let is_large = |run: &[u32]| 2 * usual.width as usize * run.len() >= present.len();
+    let Some(first) = runs.iter().find(|run| is_large(run)) else { return places };
+    let mut place = places[first[0] as usize];
+    for run in runs {
+        if is_large(run) {
+            place = places[run[0] as usize];
+        }
+        run.iter().for_each(|&at| places[at as usize] = place);
+    }
+    places
+}
+
 impl Grid {
     /// The same hosts, with a row for each run of them that is in one place. Nothing if that makes too many rows.
     pub(super) fn with_a_row_for_each(&self, places: &[impl PartialEq]) -> Option<Grid> {
@@ -63,12 +90,18 @@ impl Grid {
     }
 
     /// A top row sends one result where it would send a sum for each block. So of two rows, the one with more blocks takes
-    /// more turns, and as much crosses in one direction as in the other.
+    /// more turns, and as much crosses in one direction as in the other. Of more rows, the short ones take no turn: their
+    /// few hosts would each take in far more sums than the others.
     pub(super) fn ragged_tops(&self) -> Vec<u32> {
         let rows = 0..self.rows.len() as u32;
         let turns = |row| self.blocks(row).skip(1).map(move |_| row);
         let weighted = Vec::from_iter(rows.clone().flat_map(turns));
-        if rows.len() == 2 && !weighted.is_empty() { weighted } else { rows.collect() }
+        let is_long = |&row: &u32| 2 * self.rows[row as usize].len() >= self.width as usize;
+        match rows.len() {
+            2 if !weighted.is_empty() => weighted,
+            2 => rows.collect(),
+            _ => rows.filter(is_long).collect(),
+        }
     }
 
     /// See [`Grid::traffic_between`].
@@ -133,6 +166,31 @@ mod tests {
     fn of_two_rows_the_one_with_more_blocks_adds_them_up() {
         assert_eq!(of_sites(&[2, 6], |_| true).unwrap().tops(), [1]);
         assert_eq!(of_sites(&[3, 13], |_| true).unwrap().tops(), [0, 1, 1]);
+    }
+
+    #[test]
+    fn of_more_rows_a_short_one_adds_up_none() {
+        assert_eq!(of_sites(&[21, 3, 24], |_| true).unwrap().tops(), [0, 2]);
+        assert_eq!(of_sites(&[3, 3, 2], |_| true).unwrap().tops(), [0, 1, 2]);
+    }
+
+    #[test]
+    fn no_host_has_many_more_neighbours_for_being_at_a_small_site() {
+        for sizes in [&[21, 1, 26][..], &[1, 191], &[60, 1, 50, 2, 79], &[200, 1, 2, 8, 284, 1]] {
+            let places = sizes.iter().enumerate().flat_map(|(site, &size)| vec![site; size]);
+            let places = absorb_small(places.collect(), |_| true);
+            let (hosts, grid) = (places.len() as u32, Grid::following(&places, |_| true));
+            let most = (0..hosts).map(|at| grid.neighbours(at).count()).max().unwrap();
+            let usual = Grid::new(hosts, |_| true).neighbours(0).count();
+            assert!(most <= 3 * usual, "{most} neighbours for {usual} among {sizes:?}");
+        }
+    }
+
+    #[test]
+    fn a_small_site_keeps_its_place_in_a_small_job_or_among_its_like() {
+        for places in [vec![0, 1, 1, 1, 1, 1, 1, 1], Vec::from_iter(0..48)] {
+            assert_eq!(absorb_small(places.clone(), |_| true), places);
+        }
     }
 
     proptest! {
