@@ -16,7 +16,7 @@ Several tests were eased after they had failed. These are their old bounds, and 
 
 The gate's bounds include its tolerance, and its figures for other seeds are those commits' own. The old test of sites stopped at its first miss, which hid the other two.
 
-**Tests.** The `still_open_` tests in `sites.rs`, `uneven.rs` and `gate_misses.rs`, under `testing/sim/tests`. Each passes while any of its cases misses. The means are still bounded, but no single run of these cases is.
+**Tests.** The rows on sites have since been met, once slow paths took no relay at another site. For the rest, the `still_open_` tests in `uneven.rs` and `gate_misses.rs`, under `testing/sim/tests`. Each passes while any of its cases misses. The means are still bounded, but no single run of these cases is.
 
 ## Two tests remain weaker
 

@@ -5,8 +5,6 @@ use driftsum_sim::speed::{Machines, Report, run_scenario};
 
 const RTT_S: f64 = 0.04;
 const STEPS: usize = 5;
-/// The layouts in which single runs still send too much between sites, and the buffers that they need.
-const WASTEFUL: [(&[usize], f64); 3] = [(&[2, 2, 2], 4.0), (&[3, 12], 3.33), (&[32, 16], 2.0)];
 
 fn run(sites: &[usize], bucket_bytes: usize, more: &str) -> Report {
     run_seed(sites, bucket_bytes, more, 0)
@@ -53,22 +51,11 @@ fn only_one_sum_for_each_subtree_and_one_result_cross_between_sites() {
         let mean = crossed.iter().sum::<f64>() / crossed.len() as f64;
         assert!(mean < 1.15 * buffers, "{crossed:.2?} buffers between {sites:?}");
         println!("{crossed:.2?} buffers between {sites:?}");
-        if !WASTEFUL.contains(&(sites, buffers)) {
-            assert!(crossed[0] < 1.15 * buffers, "{crossed:.2?} buffers between {sites:?}");
-        }
+        assert!(crossed[0] < 1.15 * buffers, "{crossed:.2?} buffers between {sites:?}");
         for report in reports {
             assert_eq!(report.steps[STEPS - 1].epoch, 1, "all borders take one view change");
         }
     }
-}
-
-/// No draw of the jitter should exceed the bound. This passes for as long as one does.
-#[test]
-fn still_open_some_sites_can_send_over_15_percent_more_than_they_need() {
-    let exceeds = |(sites, buffers): (&[usize], f64), seed| {
-        crossed_buffers(&run_seed(sites, 500_000, "", seed)) >= 1.15 * buffers
-    };
-    assert!(WASTEFUL.into_iter().any(|layout| (0..8).any(|seed| exceeds(layout, seed))));
 }
 
 #[test]
