@@ -105,6 +105,7 @@
 | [a-short-limit-for-silence](a-short-limit-for-silence.md) | Can a silent host be left out after 2 s, without evicting live ones? |
 | [watching-all-the-time](watching-all-the-time.md) | How can a host that freezes while all compute cost nothing, and a short pause stay free? |
 | [followers](followers.md) | How can a late replica miss an iteration, and return with no heal? Designed and modelled, and not yet built. |
+| [a-warm-standby](a-warm-standby.md) | Can a killed rank's replacement have its imports done already? A trial, with its patch. |
 | [a-crash-keeps-the-step](a-crash-keeps-the-step.md) | Must a view change throw the open step away? |
 | [repeat-the-sums](repeat-the-sums.md) | When may an attempt go on in the next view? |
 | [automatic-checkpoints](automatic-checkpoints.md) | How a job saves itself, and resumes |
