@@ -45,3 +45,24 @@ The first build ran with tiny budgets in every seed, and 43 of about 5,000 faile
 
 - A window began at the first frame of any kind that its host held back. When that was a leaf, nothing moved the limit after the leaf had left, and reduce-scatters in several rows stood still. Only rows' sums count now.
 - A broadcast's source sent a dropped slice to a host that was not its neighbour, and the step's end did not withdraw that frame.
+
+## Large calls on ordinary arrays
+
+Three hosts in the lab, at 4 Gbit/s, sum 1.6 GB a rank in 10 asynchronous buckets of ordinary arrays. In the late steps one rank calls 3 s after the others.
+The machine was overloaded, so the times differ by a third from run to run.
+
+| | prompt steps, in floors | the first late step | later ones | the agent's peak, prompt; late |
+|---|---|---|---|---|
+| reservations, 3 runs | 1.3 to 2.6 | 1.27 to 1.45 | 1.33 to 1.60 | 3.3 to 3.4 GB; 4.2 to 4.4 |
+| a budget of 384 MiB, by a limit on addresses, 2 runs | 1.3 to 2.4 | 1.39, 1.57 | 1.24, 1.26 | private pages only: 0.1 to 0.3 GB; 0.4 to 0.5 |
+| an ample budget, and results placed at their first byte, 3 runs | 1.04 to 1.7 | **2.5 to 2.9** | 1.30 to 1.68 | 2.0 to 2.4 GB; 4.2 to 4.4 |
+
+The budget bounds the agent's own memory. The other 3.2 GB are shared pages: the rank's copy of its input, and the results.
+
+**Placing large results late** ([the patch](memory-is-a-budget-late-places.patch)) lets buckets take turns in the same pages, and saves 1.3 GB while all are prompt. It lost, since the first late step then pays for fresh pages, and reaches the same peak.
+We infer that a late host finishes its own slices of every bucket at once, so that all results are begun together.
+
+**The least that the rules allow.** An input must be readable until its commit, and its result needs room before the input is sent. So each bucket under way costs twice its size, and three of 160 MB would fit in 1 GB.
+But an asynchronous call copies its whole input before it returns, and a bucket that isn't under way gives no head start: a late step would then take the prompt step's floor, which is a third longer here.
+With every bucket under way the least is 3.2 GB, or 1.6 if the agent could ask the rank to copy an input again and so store the result over it. Neither was built. Both change the client, and what a failed wait must do.
+Shared arrays need only their undo copies.
