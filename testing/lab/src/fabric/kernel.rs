@@ -4,22 +4,18 @@
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-/// What a host's kernel would be doing.
+use crate::scenario::NicState;
+
+/// What a host's kernel would be doing for one NIC.
 #[derive(Default)]
 pub struct Kernel {
-    state: Mutex<State>,
+    state: Mutex<NicState>,
     changed: Condvar,
 }
 
-#[derive(Default)]
-struct State {
-    is_stopped: bool,
-    lag: Duration,
-}
-
 impl Kernel {
-    pub fn set(&self, is_stopped: bool, lag: Duration) {
-        *self.state() = State { is_stopped, lag };
+    pub fn set(&self, state: NicState) {
+        *self.state() = state;
         self.changed.notify_all();
     }
 
@@ -36,7 +32,7 @@ impl Kernel {
         was_stopped
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, NicState> {
         self.state.lock().expect("no thread panics while it holds a kernel's state")
     }
 }

@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::error::{Context, Error, Result};
 use crate::record::{Traffic, now};
-use crate::scenario::{Direction, Fault, Scenario};
+use crate::scenario::{Direction, Fault, HostState, Scenario};
 use delay_line::Line;
 use kernel::Kernel;
 pub use namespace::Namespace;
@@ -84,7 +84,8 @@ pub struct Fabric<'a> {
 struct Host {
     namespace: Namespace,
     shaper: Shaper,
-    kernel: Arc<Kernel>,
+    /// For each NIC.
+    kernels: Vec<Arc<Kernel>>,
 }
 
 impl<'a> Fabric<'a> {
@@ -96,7 +97,8 @@ impl<'a> Fabric<'a> {
         }
         let hosts = in_parallel(scenario.hosts, |_| {
             let namespace = Namespace::new()?;
-            Ok(Host { shaper: namespace.inside(Shaper::open)?, namespace, kernel: Arc::default() })
+            let kernels = (0..scenario.rails).map(|_| Arc::default()).collect();
+            Ok(Host { shaper: namespace.inside(Shaper::open)?, namespace, kernels })
         })?;
         let events = scenario.events.iter().enumerate();
         let other_jobs: BTreeMap<_, _> = events
@@ -120,8 +122,10 @@ impl<'a> Fabric<'a> {
         &self.hosts[host].namespace
     }
 
-    pub fn kernel(&self, host: usize) -> &Kernel {
-        &self.hosts[host].kernel
+    /// Holds or releases the packets of a starved host.
+    pub fn starve(&self, state: &HostState) {
+        let kernels = self.hosts[state.host].kernels.iter();
+        kernels.zip(&state.nics).for_each(|(kernel, &nic)| kernel.set(nic));
     }
 
     /// Makes the bridges, the uplinks, and a link on each rail to every machine.
@@ -189,9 +193,11 @@ impl<'a> Fabric<'a> {
         let scenario = self.scenario;
         let mut starved =
             (0..scenario.events.len()).flat_map(|event| scenario.starved_hosts(event));
-        let is_held = starved.any(|it| it.host == host && (it.is_stolen || !it.lag.is_zero()));
-        let line =
-            Line { kernel: is_held.then(|| self.hosts[host].kernel.clone()), ..self.plain_line() };
+        let is_held = starved.any(|it| it.host == host && it.holds_packets(rail));
+        let line = Line {
+            kernel: is_held.then(|| self.hosts[host].kernels[rail].clone()),
+            ..self.plain_line()
+        };
         let senders = (0..scenario.hosts).filter(|_| scenario.rtt_spread_ms > 0.0);
         let sender_delays = senders.map(|sender| scenario.pair_delay(sender, host)).collect();
         // The shaper goes on while the kernel should be stopped. That time must not be made up for.

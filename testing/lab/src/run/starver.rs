@@ -77,7 +77,7 @@ impl<'a> Starver<'a> {
     fn apply(&mut self, state: HostState) {
         let host = state.host;
         if let Some(fabric) = self.fabric {
-            fabric.kernel(host).set(state.is_kernel_stopped, state.lag);
+            fabric.starve(&state);
         }
         if !state.are_processes_stopped {
             let mut pids = self.stopped.remove(&host).unwrap_or_default();

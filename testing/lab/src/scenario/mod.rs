@@ -17,7 +17,7 @@ use crate::data::Data;
 use crate::error::{Context, Error, Result};
 pub use collective::Collective;
 pub use event::{Direction, Event, Fault};
-pub use starvation::{HostState, Pauses, Starvation};
+pub use starvation::{HostState, NicState, Pauses, Starvation};
 
 /// A Linux bridge has no more ports than this.
 const MAX_HOSTS: usize = 1023;

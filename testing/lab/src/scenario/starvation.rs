@@ -14,6 +14,7 @@ use super::{Each, Event, Fault, Scenario, require};
 pub struct Starvation {
     pub hosts: Vec<usize>,
     pub share: Option<f64>,
+    pub rails: Option<Vec<usize>>,
     pub percent: Each<f64>,
     pub pause_ms: Each<f64>,
     pub stolen: Option<bool>,
@@ -25,6 +26,7 @@ impl Default for Starvation {
         Self {
             hosts: Vec::new(),
             share: None,
+            rails: None,
             percent: Each::Same(70.0),
             pause_ms: Each::Listed(vec![1.0, 100.0]),
             stolen: None,
@@ -42,26 +44,38 @@ const SHORTEST_STORM: f64 = 0.2;
 #[derive(Clone, Debug)]
 pub struct StarvedHost {
     pub host: usize,
+    /// If only the core that serves these NICs is starved. The host's processes then go on.
+    rails: Option<Vec<usize>>,
     /// Whether its kernel stops too, so that no packet leaves it or is taken in.
-    pub is_stolen: bool,
+    is_stolen: bool,
     /// What every packet into it or out of it waits for, in addition.
-    pub lag: Duration,
+    lag: Duration,
     /// How long after the event's start this host recovers, if it doesn't wait for the event's end.
-    pub recovers_after: Option<Duration>,
-    stopped_share: f64,
+    recovers_after: Option<Duration>,
+    /// Of the time.
+    pub stopped_share: f64,
     pause_ms: [f64; 2],
     rng: Rng,
 }
 
 impl StarvedHost {
+    fn affects(&self, rail: usize) -> bool {
+        self.rails.as_ref().is_none_or(|rails| rails.contains(&rail))
+    }
+
+    /// Whether a NIC's packets ever have to wait.
+    pub fn holds_packets(&self, rail: usize) -> bool {
+        self.affects(rail) && (self.is_stolen || !self.lag.is_zero())
+    }
+
     /// Draws the length of its next pause. Short ones are the commonest.
-    pub fn pause(&mut self) -> Duration {
+    fn pause(&mut self) -> Duration {
         let [least, most] = self.pause_ms;
         Duration::from_secs_f64(least * (most / least).powf(self.rng.f64()) / 1e3)
     }
 
     /// Draws how long it runs before its next pause.
-    pub fn respite(&mut self) -> Duration {
+    fn respite(&mut self) -> Duration {
         self.pause().mul_f64((1.0 - self.stopped_share) / self.stopped_share)
     }
 }
@@ -71,6 +85,9 @@ impl Starvation {
         require(self.hosts.is_empty() == self.share.is_some(), "give either `hosts` or `share`")?;
         if let Some(host) = self.hosts.iter().find(|&&host| host >= scenario.hosts) {
             return Err(format!("there is no host {host}"));
+        }
+        if let Some(rail) = self.rails.iter().flatten().find(|&&rail| rail >= scenario.rails) {
+            return Err(format!("there is no rail {rail}"));
         }
         require(
             self.share.is_none_or(|share| share > 0.0 && share <= 1.0),
@@ -136,7 +153,8 @@ impl Scenario {
             let storm_s = event.for_s.filter(|_| is_storm).map(|seconds| seconds * part);
             StarvedHost {
                 host,
-                is_stolen: keys.stolen.unwrap_or(is_storm),
+                rails: keys.rails.clone(),
+                is_stolen: keys.stolen.unwrap_or(is_storm || keys.rails.is_some()),
                 lag: Duration::from_secs_f64(lag_ms / 1e3),
                 recovers_after: storm_s.map(Duration::from_secs_f64),
                 // Of many real hosts, most lose little and a few lose much.
@@ -150,17 +168,24 @@ impl Scenario {
 }
 
 /// A change in what a host may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HostState {
     pub host: usize,
     pub are_processes_stopped: bool,
-    pub is_kernel_stopped: bool,
+    pub nics: Vec<NicState>,
+}
+
+/// How a host's kernel serves one NIC.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NicState {
+    pub is_stopped: bool,
+    /// How long it takes to attend to a packet.
     pub lag: Duration,
 }
 
 /// The pauses of all starved hosts, as a state machine with no clock of its own. Times count from any fixed moment.
-#[derive(Default)]
 pub struct Pauses {
+    rails: usize,
     victims: Vec<Victim>,
 }
 
@@ -176,7 +201,7 @@ struct Victim {
 impl Pauses {
     /// Starts the events that are in force from the launch. Their ends count from their [`Pauses::begin`].
     pub fn at_launch(scenario: &Scenario, now: Duration) -> Self {
-        let mut pauses = Self::default();
+        let mut pauses = Self { rails: scenario.rails, victims: Vec::new() };
         let events = scenario.events.iter().enumerate().filter(|it| it.1.is_from_launch());
         events.for_each(|(event, _)| pauses.add(scenario, event, now));
         pauses
@@ -218,11 +243,17 @@ impl Pauses {
             *flips = now + if *is_stopped { starved.pause() } else { starved.respite() };
         }
         let own = || self.victims.iter().filter(|victim| victim.starved.host == host);
+        let nic = |rail| {
+            let own = || own().filter(move |victim| victim.starved.affects(rail));
+            NicState {
+                is_stopped: own().any(|it| it.is_stopped && it.starved.is_stolen),
+                lag: own().map(|it| it.starved.lag).max().unwrap_or_default(),
+            }
+        };
         Some(HostState {
             host,
-            are_processes_stopped: own().any(|it| it.is_stopped),
-            is_kernel_stopped: own().any(|it| it.is_stopped && it.starved.is_stolen),
-            lag: own().map(|it| it.starved.lag).max().unwrap_or_default(),
+            are_processes_stopped: own().any(|it| it.is_stopped && it.starved.rails.is_none()),
+            nics: (0..self.rails).map(nic).collect(),
         })
     }
 }
@@ -232,7 +263,7 @@ mod tests {
     use super::*;
 
     fn scenario(event: &str) -> crate::error::Result<Scenario> {
-        let base = "hosts = 40\nrail_mbit = 100\nsteps = 2\nbytes = 8";
+        let base = "hosts = 40\nrails = 2\nrail_mbit = 100\nsteps = 2\nbytes = 8";
         Scenario::parse(&format!("{base}\nevents = [{{ step = 0, {event} }}]"))
     }
 
@@ -254,18 +285,25 @@ mod tests {
         let pauses_s = Vec::from_iter(stops.map(|two| (two[1].0 - two[0].0).as_secs_f64()));
         assert!(pauses_s.iter().all(|it| (0.001..=0.1).contains(it)));
         assert!((pauses_s.iter().sum::<f64>() / 200.0 - 0.6).abs() < 0.02);
-        assert!(changes.iter().all(|(_, it)| it.host == 3 && !it.is_kernel_stopped));
+        assert!(changes.iter().all(|(_, it)| it.host == 3 && !it.nics[0].is_stopped));
     }
 
     #[test]
     fn each_host_of_a_storm_recovers_at_a_moment_of_its_own() {
         let changes =
             changes(&scenario("kind = 'page_faults', share = 0.1, for_s = 5").unwrap(), 9);
-        let ends = Vec::from_iter(changes.iter().filter(|(_, it)| it.lag.is_zero()));
+        let ends = Vec::from_iter(changes.iter().filter(|(_, it)| it.nics[0].lag.is_zero()));
         assert_eq!(ends.len(), 4);
         assert!(ends.windows(2).all(|two| two[0].0 < two[1].0 && two[0].1.host != two[1].1.host));
         assert!(ends.iter().all(|(at, it)| at.as_secs() < 5 && !it.are_processes_stopped));
-        assert!(changes.iter().any(|(_, it)| it.is_kernel_stopped));
+        assert!(changes.iter().any(|(_, it)| it.nics[0].is_stopped));
+    }
+
+    #[test]
+    fn a_starved_core_stops_only_the_nics_that_it_serves() {
+        let changes = changes(&scenario("kind = 'starve', hosts = [3], rails = [1]").unwrap(), 1);
+        assert!(changes.iter().all(|(_, it)| !it.are_processes_stopped && !it.nics[0].is_stopped));
+        assert!(changes.iter().any(|(_, it)| it.nics[1].is_stopped));
     }
 
     #[test]
@@ -273,6 +311,7 @@ mod tests {
         for (keys, hint) in [
             ("percent = 5", "`hosts` or `share`"),
             ("hosts = [40]", "host 40"),
+            ("share = 1, rails = [2]", "rail 2"),
             ("share = 0", "`share`"),
             ("share = 1, percent = 100", "`percent`"),
             ("share = 1, pause_ms = [5, 1]", "`pause_ms`"),

@@ -72,6 +72,7 @@ fn join(a: Report, b: Report) -> Report {
         acks: a.acks + b.acks,
         overflows: a.overflows + b.overflows,
         shared_bytes: [0; 2],
+        starved_sent: None,
     }
 }
 

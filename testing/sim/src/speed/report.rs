@@ -72,6 +72,8 @@ pub struct Report {
     pub overflows: u64,
     /// Bytes that entered NICs shared with another job, during waits: the job's own, and the other's.
     pub shared_bytes: [u64; 2],
+    /// The bytes that the most starved host sent in the whole run, over the mean of all hosts.
+    pub starved_sent: Option<f64>,
 }
 
 impl Report {
@@ -105,6 +107,9 @@ impl fmt::Display for Report {
         if theirs > 0 {
             let share = ours as f64 / (ours + theirs) as f64;
             writeln!(f, "shares: ours {share:.2}, theirs {:.2}", 1.0 - share)?;
+        }
+        if let Some(share) = self.starved_sent {
+            writeln!(f, "the most starved host sent {share:.2} x the mean host's bytes")?;
         }
         if let Some(why) = &self.stopped {
             writeln!(f, "stopped: {why}")?;
