@@ -1,7 +1,7 @@
 //! The record of where each training step's time went on this host. Nothing here has any effect on a step.
 //!
 //! Whether a rank is in a call is followed exactly. What the calls wait for is *sampled*, as by a profiler: once so much
-//! time has been spent in calls, the node looks at its steps, and that time is put down to the [`Obstacle`] that it finds.
+//! time has been spent in calls, the node looks at its steps, and that time is put down to the `Obstacle` that it finds.
 //! It looks before it takes a turn's inputs, so it sees the state in which it has just slept, however long that was.
 //! Only the time in which the agent was idle goes to the obstacle. The driver's [`Usage`] accounts for the rest.
 //!
