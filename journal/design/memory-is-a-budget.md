@@ -25,6 +25,7 @@ Results that no rank had called had [no bound at all](../bugs/fixed/D9-only-the-
 [SAFETY.md](../../crates/protocol/SAFETY.md#a-full-budget) has the rules. Handing a slice back to its first owner is gone, since any host now has room for any slice. Blocks come in four sizes for each power of two, so that rounding wastes at most a fifth of the budget and not half.
 
 A row's sum can't be made again without asking a whole row for its leaves, which would break the rule that it is computed once. So those that are already on their way are kept beyond the budget.
+Frames that come before their view can't be held back, since the host has yet to learn of their step. Beyond an eighth of the spare memory it keeps only their names, and asks for them once it has the view.
 Results that a host passes on, and frames that it relays, are not counted either.
 
 ## What a small budget costs

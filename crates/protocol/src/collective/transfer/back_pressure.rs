@@ -273,12 +273,17 @@ impl<M: Memory> Transfer<M> {
                 limited.tell_neighbours();
             }
         }
+        self.handle_dropped(cx, frame);
+        false
+    }
+
+    /// Sees to it that a frame whose payload this host has dropped comes again.
+    pub fn handle_dropped(&mut self, cx: &mut Context<M>, frame: Frame) {
         match self.deferred.is_some() && matches!(frame.part, Part::Result { .. }) {
             // Only the plan tells whose it is.
             true => self.dropped.push(frame),
             false => self.ask_again(cx, frame),
         }
-        false
     }
 
     /// Has the source of a dropped frame send it again, once the limit allows.
