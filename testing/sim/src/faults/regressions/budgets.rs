@@ -64,6 +64,17 @@ fn rows_sums_wait_for_full_hosts_while_top_rows_move() {
     runs.reach(&[DROPS, tops::MOVED]);
 }
 
+/// Host 2 hears of the view after its peers have begun the step again.
+#[test]
+fn frames_that_come_before_their_view_are_dropped_and_sent_again() {
+    let runs = run_some(&[0, FIRST_LOOP_SEED], |case| {
+        four_tight_hosts(case);
+        case.cluster.overtaking = Duration::from_millis(3);
+        case.schedule = vec![at_once(Kind::Delay, 2, None), at_once(Kind::KillRank, 3, ms(200))];
+    });
+    runs.reach(&["asking again for a frame that came too early"]);
+}
+
 #[test]
 fn copies_wait_at_their_sources_until_a_late_rank_calls() {
     use Collective::*;
