@@ -11,6 +11,8 @@ use crate::tcp::{PACKET_HEADER_BYTES, PACKET_PAYLOAD_BYTES};
 pub const OUTSIDE: Host = Host::MAX;
 
 const PACKET_BYTES: f64 = (PACKET_PAYLOAD_BYTES + PACKET_HEADER_BYTES) as f64;
+/// Linux lets a socket's send buffer grow to 4 MiB (`tcp_wmem`), so one flow can't fill a larger queue.
+const MOST_IN_FLIGHT: f64 = (4 << 20) as f64 / PACKET_BYTES;
 
 /// Windows are in packets.
 pub struct Flow {
@@ -48,7 +50,7 @@ impl Flow {
 
     pub fn poll_segment(&mut self) -> Option<Segment> {
         let packets = (self.window / 8.0).floor().clamp(1.0, 7.0);
-        self.impairment.filter(|_| self.in_flight + packets <= self.window)?;
+        self.impairment.filter(|_| self.in_flight + packets <= self.window.min(MOST_IN_FLIGHT))?;
         self.in_flight += packets;
         let segment = Segment { bytes: (packets * PACKET_BYTES) as u32, ..self.next };
         self.next.message += 1;
