@@ -11,8 +11,9 @@ use super::{Fabric, address, in_parallel, nic_name, port_name};
 use crate::error::Result;
 use crate::scenario::{Direction, Fault};
 
-/// Capped flows are hashed to so many classes. Two of a NIC's connections seldom share one.
-const CAP_CLASSES: usize = 1024;
+/// Capped flows are hashed to so many classes. Two of a NIC's connections seldom share one. With four times as many,
+/// each NIC took half a second to set up.
+const CAP_CLASSES: usize = 256;
 
 #[derive(Clone, Copy)]
 enum Class {

@@ -7,7 +7,9 @@ use crate::scenario::Starvation;
 const STEPS: u64 = 10;
 /// Keeps these clusters apart from those that [`super::speed`] draws from the same seeds.
 const SALT: u64 = 1 << 40;
-/// A delay line copies every packet, so a cluster that needs them has no more bandwidth than this in all.
+/// No cluster has more bandwidth than this in all, so that the lab measures its links and not its processors.
+const MAX_MBIT: f64 = 24_000.0;
+/// A delay line copies every packet, so a cluster that needs them has less.
 const MAX_DELAYED_MBIT: f64 = 6_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,9 +51,11 @@ pub fn rough(seed: u64) -> Scenario {
     let about = format!("Drawn from seed {seed}. Network: {network:?}. Machines: {machines:?}");
     let mut scenario = Scenario { about, steps: STEPS, seed, ..draw.cluster() };
     draw.rank_hosts(scenario.hosts);
-    if matches!(network, LossySites | OtherJob) || matches!(machines, Stolen | Storm) {
-        let most_mbit = MAX_DELAYED_MBIT / (scenario.hosts * scenario.rails) as f64;
-        scenario.rail_mbit = Each::Same(scenario.rail_mbit.cycled(0).min(most_mbit.round()));
+    let is_delayed = matches!(network, LossySites | OtherJob) || matches!(machines, Stolen | Storm);
+    let all_mbit = if is_delayed { MAX_DELAYED_MBIT } else { MAX_MBIT };
+    let most_mbit = all_mbit / (scenario.hosts * scenario.rails) as f64;
+    scenario.rail_mbit = Each::Same(scenario.rail_mbit.cycled(0).min(most_mbit.round()));
+    if is_delayed {
         scenario.rtt_ms = draw.pick(&[0.2, 0.5, 2.0]);
         scenario.rtt_spread_ms = draw.pick(&[0.0, 0.5, 2.0]);
     }
