@@ -21,6 +21,7 @@
 | [one-rule](one-rule.md) | Which duties does a slow host give up, and when? |
 | [moving-the-top-row](moving-the-top-row.md) | How does a rack behind a slow uplink carry less? |
 | [drawn-scenarios](drawn-scenarios.md) | Where do drawn scenarios lose their time, and how much of that could any schedule save? |
+| [real-machines](real-machines.md) | How do the lab and the simulator show starved hosts, bonds and spines, and where do the two still differ? |
 | [slow-paths-in-small-groups](slow-paths-in-small-groups.md) | How is a slow path noticed with one or two peers, and who relays? |
 | [the-gate](the-gate.md) | How does CI notice a loss of speed, with no timed test? |
 | [first-step-and-shallow-queues](first-step-and-shallow-queues.md) | How do frames find their size in a first step? What was first tried for shallow switch queues? |
