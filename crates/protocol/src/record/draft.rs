@@ -60,11 +60,13 @@ impl Draft {
         }
     }
 
-    pub fn add_bytes(&mut self, now: Moment, Moved { sent, received }: Moved) {
+    /// With when the last of them was sent, and received.
+    pub fn add_bytes(&mut self, Moved { sent, received }: Moved, last: [Moment; 2]) {
         self.span.sent_bytes += sent;
         self.span.received_bytes += received;
-        self.entry.sent_all = Some(now).filter(|_| sent > 0).or(self.entry.sent_all);
-        self.entry.received_all = Some(now).filter(|_| received > 0).or(self.entry.received_all);
+        self.entry.sent_all = Some(last[0]).filter(|_| sent > 0).or(self.entry.sent_all);
+        self.entry.received_all =
+            Some(last[1]).filter(|_| received > 0).or(self.entry.received_all);
     }
 
     /// All time up to `now` has been added, so a span may end here.

@@ -25,7 +25,7 @@ use crate::{GroupId, Rank, Step, Time};
 pub const ENTRIES_KEPT: usize = 1024;
 
 /// The time in calls between two samples. No timer is set for it: a node that sleeps waits for the same thing throughout.
-const SAMPLE_EVERY: Duration = Duration::from_millis(10);
+const SAMPLE_EVERY: Duration = Duration::from_millis(20);
 /// An entry takes in further steps until it is this long, so that small calls neither cost much nor flush the record.
 const SHORTEST_ENTRY: Duration = Duration::from_millis(100);
 /// In a plain job that always has some call unanswered, the first answer after this long ends an entry.
@@ -130,9 +130,11 @@ pub(crate) struct Recorder {
     in_calls: usize,
     /// All time before this has been counted.
     now: Time,
-    /// The totals over all NICs, and when they last grew.
+    /// The totals over all NICs, when each last grew, and how much of them the draft has been given.
     moved: Moved,
-    last_moved: Time,
+    last_sent: Time,
+    last_received: Time,
+    settled: Moved,
     /// The time since the last sample that the draft has yet to be given: in calls, and outside them.
     owed: Duration,
     owed_outside: Duration,
@@ -156,7 +158,9 @@ impl Recorder {
             in_calls: 0,
             now,
             moved: Moved::default(),
-            last_moved: now,
+            last_sent: now,
+            last_received: now,
+            settled: Moved::default(),
             owed: Duration::ZERO,
             owed_outside: Duration::ZERO,
             unsampled: Duration::ZERO,
@@ -282,17 +286,21 @@ impl Recorder {
             sent: all.sent + nic.sent,
             received: all.received + nic.received,
         });
-        if total != self.moved {
-            self.draft.add_bytes(self.now.as_secs_f64(), total.since(self.moved));
-            (self.moved, self.last_moved) = (total, self.now);
+        if total.sent != self.moved.sent {
+            self.last_sent = self.now;
         }
+        if total.received != self.moved.received {
+            self.last_received = self.now;
+        }
+        self.moved = total;
     }
 
     fn sample_if_due(&mut self, scene: &impl Scene) {
         if self.unsampled >= SAMPLE_EVERY && self.in_calls > 0 {
             let whole = std::mem::take(&mut self.unsampled);
             let shares = std::mem::take(&mut self.busy).map(|it| it.div_duration_f64(whole));
-            self.sample = (scene.obstacle(self.now < self.last_moved + QUIET_AFTER), shares);
+            let is_moving = self.now < self.last_sent.max(self.last_received) + QUIET_AFTER;
+            self.sample = (scene.obstacle(is_moving), shares);
         } else if self.owed_outside < SHORTEST_ENTRY {
             return;
         }
@@ -303,6 +311,9 @@ impl Recorder {
     /// Gives the draft all that it is owed, as the last sample would share it out.
     fn settle(&mut self, scene: &impl Scene) {
         self.count_bytes(scene);
+        let bytes = self.moved.since(std::mem::replace(&mut self.settled, self.moved));
+        self.draft
+            .add_bytes(bytes, [self.last_sent, self.last_received].map(|it| it.as_secs_f64()));
         self.draft.add(Cause::OutsideCalls, std::mem::take(&mut self.owed_outside).as_secs_f64());
         let (s, (obstacle, shares)) = (std::mem::take(&mut self.owed).as_secs_f64(), self.sample);
         let mut idle_s = s;
@@ -332,7 +343,7 @@ impl Recorder {
 
     fn begin_entry(&mut self, scene: &impl Scene) {
         self.count_bytes(scene);
-        self.began = self.now;
+        (self.began, self.settled) = (self.now, self.moved);
         self.draft = Draft::new(self.now.as_secs_f64(), scene.moved().collect());
         for caller in self.callers.values_mut() {
             *caller = Caller { outside: Duration::ZERO, ..caller.as_of(self.now) };

@@ -169,7 +169,7 @@ fn small_calls_share_entries_and_samples_and_the_oldest_entries_go() {
         host.both(Event::Answered(Some(step)));
     }
     let entries = host.entries();
-    assert_eq!((entries.len(), host.scene.samples.get()), (ENTRIES_KEPT, 10_000));
+    assert_eq!((entries.len(), host.scene.samples.get()), (ENTRIES_KEPT, 5000));
     let last = entries.last().unwrap();
     assert_eq!((last.step, last.calls), (Some(99_999), 100));
     assert_eq!(times_ms(last), [(Cause::Peer, 50), (Cause::OutsideCalls, 49)]);
