@@ -22,7 +22,7 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import combinations
+from itertools import combinations, groupby
 from pathlib import Path
 from statistics import mean
 from typing import NamedTuple
@@ -45,6 +45,7 @@ class Runner(NamedTuple):
 
 @dataclass
 class Step:
+    repeat: int
     number: int
     wait: float
     floor: float
@@ -77,13 +78,15 @@ def simulated(build: str, path: str, seed: int) -> list[tuple[float, float, floa
     return [(it[2] / 1e3, it[3] / 1e3, it[2] / it[6] / 1e3) for it in rows]
 
 
-def timed_steps(scenario: dict, figures: list[tuple[float, float, float]]) -> list[Step]:
+def timed_steps(
+    scenario: dict, repeat: int, figures: list[tuple[float, float, float]]
+) -> list[Step]:
     whole_host = ["slow_host"] + ["slow_rail"] * (scenario["rails"] == 1)
     falls = {it["step"] for it in scenario["events"] if it["kind"] in whole_host}
     paths = [it for it in scenario["events"] if it["kind"] == "slow_pair"]
     slow = {it["step"] + later for it in paths for later in range(it["for_steps"])}
     # As in the lab, the first step isn't timed.
-    return [Step(at, *it, at in falls, at in slow) for at, it in enumerate(figures) if at]
+    return [Step(repeat, at, *it, at in falls, at in slow) for at, it in enumerate(figures) if at]
 
 
 def run(
@@ -101,7 +104,7 @@ def run(
                     figures = in_lab(args.builds, runner.build, file.name)
                 else:
                     figures = simulated(args.builds[runner.build], file.name, seed + repeat)
-                steps[runner] += timed_steps(scenario, figures)
+                steps[runner] += timed_steps(scenario, repeat, figures)
     return scenario, {runner: its for runner, its in steps.items() if its}
 
 
@@ -128,6 +131,12 @@ def summarise(scenarios: list[list[Step]]) -> None:
     )
 
 
+def scatter(steps: list[Step]) -> str:
+    """The best and the worst of the repeats. A difference within them may be only the ports'."""
+    runs = [ratio(list(its)) for _, its in groupby(steps, key=lambda it: it.repeat)]
+    return f"{min(runs):.3f} to {max(runs):.3f}" if runs[1:] else f"{runs[0]:.3f}"
+
+
 def compare(one: Runner, other: Runner, results: dict[int, dict[Runner, list[Step]]]) -> None:
     both = {seed: it for seed, it in results.items() if one in it and other in it}
     gaps = {seed: ratio(it[one]) - ratio(it[other]) for seed, it in both.items()}
@@ -140,7 +149,8 @@ def compare(one: Runner, other: Runner, results: dict[int, dict[Runner, list[Ste
         print(f"\n{one} less {other}: {mean(gaps.values()):+.3f} on average;", end=" ")
         print(f"{len(large)} of {len(gaps)} differ by over {LEAST_DIFFERENCE}")
         for seed in large:
-            print(f"  {seed}: {gaps[seed]:+.3f}")
+            ranges = ", against ".join(scatter(both[seed][it]) for it in (one, other))
+            print(f"  {seed}: {gaps[seed]:+.3f}; {ranges}")
 
 
 def parse() -> argparse.Namespace:
