@@ -211,6 +211,60 @@ def test_a_late_callback_leaves_the_tensor_to_a_program_that_has_it_back(job, ho
     job[1].result()
 
 
+@pytest.mark.parametrize("then", ["wait", "is_completed", "future", "a later one"])
+def test_a_retry_with_a_copy_is_refused_after_a_short_wait(job, then):
+    def time_out(_):
+        MEMORY.works = [dist.all_reduce(torch.ones(4), async_op=True) for _ in range(2)]
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.works[0].wait(timedelta(milliseconds=10))
+
+    def retry(_):
+        # The first may have ended since, which the program doesn't know.
+        for is_async in True, False:
+            with pytest.raises(driftsum.ConfigError, match="has used no step"):
+                dist.all_reduce(torch.ones(4), async_op=is_async)
+
+    def go_on(_):
+        first, later = MEMORY.works
+        if then == "is_completed":
+            until(first.is_completed)
+        else:
+            (
+                later
+                if then == "a later one"
+                else first.get_future()
+                if then == "future"
+                else first
+            ).wait()
+        return sum_of(10)
+
+    job[0].run(time_out)
+    job[0].run(retry)
+    job[1].run(lambda _: [dist.all_reduce(torch.ones(4)) for _ in range(2)])
+    job[0].run(retry)
+    job[1].start(lambda _: sum_of(10))
+    assert job[0].run(go_on) == job[1].result() == 20
+
+
+def test_a_body_may_start_an_operation_after_a_short_wait(launch):
+    def attempt(_):
+        tensors = [torch.ones(4), torch.ones(4)]
+        with MEMORY.comm.iteration(lambda: None) as it:
+            side = MEMORY.comm.group([0, 1])
+            if dist.get_rank():
+                side.barrier()
+            first = dist.all_reduce(tensors[0], async_op=True)
+            if not dist.get_rank():
+                with pytest.raises(driftsum.Timeout):
+                    first.wait(timedelta(milliseconds=10))
+                side.barrier()
+            dist.all_reduce(tensors[1])
+        return it.committed, values(*tensors)
+
+    start(job := launch([[0], [1]], init=False, replica_size=1), range(2), "cpu")
+    assert job.run(attempt) == [(True, [[2], [2]])] * 2
+
+
 def test_a_timeout_that_nobody_heard_of_loses_no_result(job):
     def time_out(_):
         with impatient():

@@ -11,6 +11,8 @@
 **Fix.** The right program is no longer served. While a call is unclaimed, its group refuses every new call with `ConfigError`, and that uses no step. The code that withheld inputs is gone, with its three timers.
 Inside an iteration nothing changes: an attempt can't commit without its unclaimed calls, so a retry does no harm there.
 
+PyTorch's `Work.wait(timeout)` had the same hole, since the library never hears of that limit. The backend refused only an operation with the same tensor. It now refuses any from the thread that got the error, until that waits again (`test_a_retry_with_a_copy_is_refused_after_a_short_wait`).
+
 **What lost.** Refusing only a call of the unclaimed one's size breaks fewer programs, but is not sound. A program that waits only for its last bucket, and then retries all of them, begins with a call of another size. The old rule missed that too.
 
 **Cost.** A program that polls with a short `wait` and posts more calls meanwhile gets an error whenever a peer is late. It must poll with `done()`. The refusal comes after 2 s, in which another thread may wait again.

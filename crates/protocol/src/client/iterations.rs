@@ -347,6 +347,11 @@ impl<D: Driver> Client<D> {
         }
     }
 
+    /// Whether an iteration's block is open.
+    pub fn is_in_block(&self) -> bool {
+        self.blocks.attempt().is_some()
+    }
+
     /// The attempt that a call belongs to if the program makes it now.
     pub(super) fn attempt_for_call(&self) -> Result<Option<Attempt>, Failure> {
         match (self.blocks.attempt(), self.participant.stage(), self.saves.is_copying) {

@@ -145,6 +145,9 @@ class Channel:
             self._positions.index(it) for it in self._group.have_sent(positions, tag, is_waiting)
         ]
 
+    def is_in_block(self) -> bool:
+        return self._group.is_in_block()
+
     def abort_attempt(self, cause: BaseException) -> None:
         """If all ranks caught a failed operation's error, they would commit without its result."""
         self._group.note_failed_call(f"{type(cause).__name__}: {cause}")

@@ -43,6 +43,8 @@ class Ledger:
         self.unfinished: dict[Task, None] = {}
         self.stopped: dict[object, BaseException] = {}
         """The lines that make no more calls, which this keeps alive, and why."""
+        self.left: dict[object, tuple[int, int]] = {}
+        """By line: the `number` of the operation whose short wait has run out, and the thread."""
         self.told_at = -1
         """The program has last got an error after starting the operations up to this `number`."""
         self.waiters = 0
@@ -52,7 +54,7 @@ class Ledger:
 
     def is_idle(self) -> bool:
         """Whether a new operation would have nothing to follow, and no error to pass on."""
-        return not (self.unfinished or self.stopped or self._errors)
+        return not (self.unfinished or self.stopped or self.left or self._errors)
 
     def watch_soon(self, task: Task) -> None:
         """The library's thread takes the operation over within a tick, unless a wait claims it.
@@ -128,7 +130,7 @@ class Ledger:
             self._await_each(lambda it: it not in tasks or it.state not in (RUNNING, OVERDUE))
         with self.lock:
             self.forget_heard()
-            errors, self._errors, self.stopped = self._errors, {}, {}
+            errors, self._errors, self.stopped, self.left = self._errors, {}, {}, {}
         return next(iter(errors.values()), None)
 
     def close(self) -> None:

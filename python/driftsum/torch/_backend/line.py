@@ -1,6 +1,7 @@
 """Keeps a group's operations in order where the library can't, since it sees only their calls."""
 
 import collections
+import threading
 
 import driftsum
 from driftsum.torch._backend.channel import Channel
@@ -62,7 +63,7 @@ class Line:
             thread.is_busy = True
             with self.ledger.lock:
                 self._take_place(place)
-                self._refuse_a_repeat(task)
+                self._refuse_a_retry()
                 task.number = self.latest = place[-1]
                 self.started += 1
                 if not self._unfinished:
@@ -172,6 +173,8 @@ class Line:
         """
         ledger = self.ledger
         with ledger.lock:
+            if is_direct and ledger.left:
+                self.note_wait(task)
             if not (error := error or ledger.take_lost(task)):
                 return
             self.told_at, ledger.told_at = self.latest, places.take()[-1]
@@ -229,8 +232,15 @@ class Line:
             return after(cause, "this rank's calls may no longer match the others'")
         return None
 
-    def _refuse_a_repeat(self, task: Task) -> None:
-        if self._has_timed_out and any(it.is_repeated_by(task) for it in self._unfinished):
+    def note_wait(self, task: Task) -> None:
+        """The program is after this operation's result, and so after those of earlier ones."""
+        if (left := self.ledger.left.get(self)) and task.number >= left[0]:
+            self.ledger.left.pop(self, None)
+
+    def _refuse_a_retry(self) -> None:
+        """The library hears nothing of a `Work.wait` with a limit. No retry can commit."""
+        left = self.ledger.left.get(self)
+        if left and left[1] == threading.get_ident() and not self.channel.is_in_block():
             raise driftsum.ConfigError(_NOT_MADE)
 
     def _take_place(self, place: tuple[int, ...]) -> None:

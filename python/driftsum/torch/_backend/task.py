@@ -91,7 +91,7 @@ class Task:
     _listeners: tuple[Listener, ...] = ()
     _first_error: BaseException | None = None
     _limit_of_wait_s: float | None = None
-    _has_told = _is_given_up = _was_left = False
+    _has_told = _is_given_up = False
 
     def __init__(
         self,
@@ -220,7 +220,7 @@ class Task:
         except BaseException as cause:
             self._dismiss(told.put, cause)
             if isinstance(cause, queue.Empty):
-                self._was_left = True
+                self._ledger.left[self.line] = self.number, threading.get_ident()
                 self.line.note_timeout()
                 text = f"the operation has not completed in {leave_after_s:g} s, and goes on"
                 raise driftsum.Timeout(text) from None
@@ -246,13 +246,6 @@ class Task:
         """Whether a wait would end at once."""
         state, handles = self.state, self._handles
         return state is ENDED or (state is PAUSED and all(it.is_ready() for it in handles[-1:]))
-
-    def is_repeated_by(self, later: "Task") -> bool:
-        """The library can't tell that if it is given packed or staged copies of the tensors."""
-        if not (self.is_unclaimed or self._was_left):
-            return False
-        ours, theirs = (_starts([*it.outputs, *it.inputs]) for it in (self, later))
-        return not ours.isdisjoint(theirs)
 
     def give_up(self) -> None:
         """Ends the operation as soon as the library has let go of its outputs."""
@@ -532,10 +525,6 @@ def is_main_thread() -> bool:
 def _may_block() -> bool:
     """Inside the library, other threads would not see Ctrl-C."""
     return is_main_thread() or _native.is_background()
-
-
-def _starts(tensors: Sequence[torch.Tensor]) -> set[int]:
-    return {it.data_ptr() if it.layout == torch.strided else id(it) for it in tensors if it.numel()}
 
 
 def _addresses(tensors: Sequence[torch.Tensor]) -> list[tuple[int, int]]:

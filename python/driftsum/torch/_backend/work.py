@@ -64,6 +64,7 @@ class Work(dist.Work):
     def get_future(self) -> torch.futures.Future[list[torch.Tensor]]:
         self._check_process()
         task, outputs, place = self._task, self._outputs, places.take()
+        task.line.note_wait(task)
         gpu, errors = task.placement.gpu, list[BaseException | None]()
         # A future that knows its GPU orders the kernels of its callbacks before their consumers.
         inner: torch.futures.Future[None] = torch.futures.Future(devices=[gpu] if gpu else None)
