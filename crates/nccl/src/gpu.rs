@@ -3,26 +3,29 @@
 use std::ffi::c_int;
 use std::sync::OnceLock;
 
+use driftsum_ipc::variables::given;
 use libloading::os::unix::{Library, RTLD_NOW};
 
 use crate::abi::Pointer;
+use crate::inner::INNER_VARIABLE;
 
 struct Driver {
     get: unsafe extern "C" fn(*mut Pointer) -> c_int,
     set: unsafe extern "C" fn(Pointer) -> c_int,
 }
 
-/// NCCL loads the driver before any plugin. A process that has none by then needs no context.
+/// NCCL loads the driver before any plugin, or the wrapped one is linked to it. A process that has none needs no context.
 fn driver() -> Option<&'static Driver> {
     static DRIVER: OnceLock<Option<Driver>> = OnceLock::new();
     // SAFETY: this loads nothing, the signatures are the documented ones, and the library is never closed.
-    let find = || unsafe {
-        let library = Library::open(Some("libcuda.so.1"), RTLD_NOW | libc::RTLD_NOLOAD).ok()?;
+    let find = |name: String| unsafe {
+        let library = Library::open(Some(name), RTLD_NOW | libc::RTLD_NOLOAD).ok()?;
         let library = std::mem::ManuallyDrop::new(library);
         let (get, set) = (library.get(b"cuCtxGetCurrent"), library.get(b"cuCtxSetCurrent"));
         Some(Driver { get: *get.ok()?, set: *set.ok()? })
     };
-    DRIVER.get_or_init(find).as_ref()
+    let names = || ["libcuda.so.1".into()].into_iter().chain(given(INNER_VARIABLE));
+    DRIVER.get_or_init(|| names().find_map(find)).as_ref()
 }
 
 /// A CUDA context, or none.
