@@ -11,3 +11,6 @@
 **Test.** The four reproducers, tests/checkpoint/test_automatic_folders.py, and `a_run_that_has_gone_back_deletes_only_what_it_has_caught_up_with`. One reproducer now kills its job 20 s after SIGTERM, as a scheduler would, since a host that can't save its last copy no longer ends by itself. Its verdict is the same.
 
 **Cost.** A rank doesn't start while its mount is away. After going back, the folder holds two more checkpoints for a while. A copy still passes if it has been used under the same name and token.
+
+**The test of copies** passed on any line about saving, and a later warning about other arguments was such a line. It now demands the refusal on both hosts, or no lost commit.
+It fails as it should if the backup was made under the same name, token and hostfile: that job was pre-empted at 602 iterations, and resumed at 121.
