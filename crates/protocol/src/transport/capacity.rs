@@ -2,7 +2,8 @@
 //!
 //! A host that has shed its duties has short queues, and so no longer looks slow. If its estimate drifted back for that
 //! reason, it would take on too much again in every step. So the estimate falls while frames queue at the NIC, and rises
-//! quickly only once the NIC has moved more than it was thought able to.
+//! quickly only once the NIC has moved more than it was thought able to. It is forgotten if no queue has renewed it for
+//! [`tuning::VERDICT_LASTS`].
 
 use crate::tuning;
 
@@ -49,6 +50,11 @@ impl Capacity {
     /// A NIC that was down is back.
     pub fn restore(&mut self) {
         self.estimate = [self.healthy; 2];
+    }
+
+    /// Presumes again that the NIC can move what its rail's others can.
+    pub fn forget(&mut self) {
+        self.estimate = self.estimate.map(|it| it.max(1.0));
     }
 
     /// The NIC has `moved` these shares of the line rate for `length` of a whole sample. `peak` is its best share ever.
