@@ -119,3 +119,15 @@ fn no_step_is_sent_again_for_a_border() {
         assert!(sent < 1.07, "{sent:.3} times the ideal bytes in [{job}]");
     }
 }
+
+/// Each pair of hosts sums by itself. The pairs at the border finish first and ask for it, while host 1 has far to go.
+#[test]
+fn a_border_waits_for_another_groups_step_for_longer_than_patience() {
+    let text =
+        "hosts = 8\nsites = [4, 4]\nsite_rtt_ms = 40\nrail_mbit = 50\nsteps = 2\nbytes = 4000000
+        compute_ms = 0\nreplicas = 2\npatience_s = 2.0
+        events = [{ step = 0, kind = 'slow_host', host = 1, factor = 0.1 }]";
+    let steps = run_file(text, 0).steps;
+    assert_eq!((steps[0].epoch, steps[1].epoch), (0, 1), "{steps:#?}");
+    assert!(steps[0].wait_s > 4.0, "{steps:#?}");
+}
