@@ -46,6 +46,7 @@
 | [one-order](one-order.md) | In what order should a host's frames leave, and who does the sums, when hosts differ and NICs flap? |
 | [lossless](lossless.md) | Which lossless coders pay, and when? |
 | [sites](sites.md) | How does a job cross between distant sites? |
+| [measurements-that-stick](measurements-that-stick.md) | How can a wrong measurement be kept from setting everyone's pace? |
 | [recovering-nics](recovering-nics.md) | How does a slow NIC show that it has recovered? |
 | [ways-to-a-peer](ways-to-a-peer.md) | How does a job start behind NAT, on one subnet, or on a path with the wrong MTU? |
 | [checking-a-network](checking-a-network.md) | How does `driftsum check` name a bad NIC, and no good one? |

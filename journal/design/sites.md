@@ -1,5 +1,7 @@
 # How does a job cross between distant sites?
 
+The evidence for a border, and when it takes effect, [have since changed](measurements-that-stick.md).
+
 Figures are simulated waits in floors, with one seed and 40 ms between sites, unless they say *real*. The floor leaves latency out, and lets a site send and receive just one buffer.
 
 ## The problem
