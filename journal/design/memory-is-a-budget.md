@@ -47,6 +47,9 @@ The first build ran with tiny budgets in every seed, and 43 of about 5,000 faile
 - A window began at the first frame of any kind that its host held back. When that was a leaf, nothing moved the limit after the leaf had left, and reduce-scatters in several rows stood still. Only rows' sums count now.
 - A broadcast's source sent a dropped slice to a host that was not its neighbour, and the step's end did not withdraw that frame.
 
+Later, 1 of 2,200 seeds with sites broke the rule of progress, though its trace showed frames and limits moving to the end. Its windows held one slice, and a round trip took 40 ms, so a call of 640 KB outlasted the checker's wait.
+Seeds with far sites now have windows of at least 256 KiB. The same holds at full size: while its spare memory is full, a group moves at most about 16 MiB a host in each round trip.
+
 ## Large calls on ordinary arrays
 
 Three hosts in the lab, at 4 Gbit/s, sum 1.6 GB a rank in 10 asynchronous buckets of ordinary arrays. In the late steps one rank calls 3 s after the others.
