@@ -113,6 +113,14 @@ def test_an_iteration_is_one_entry_and_its_commit_waits_for_the_last_vote(launch
         assert entry["answered"] + 1 < entry["committed"]
 
 
+def test_a_step_that_lacks_a_dead_rank_waits_for_a_view_change(launch):
+    job = launch([[0], [1], [2]], patience=300)
+    job.run(large_step)
+    job[2].kill()
+    job.start(large_step, [0, 1])
+    until(lambda: latest(job, 0)["time_s"].get("view_change", 0) > 1)
+
+
 @pytest.mark.parametrize("replica_size", [None, 3])
 def test_a_slow_rank_is_named_and_not_its_replica_that_waited_for_it(launch, replica_size):
     def train(comm):

@@ -73,6 +73,7 @@ fn join(a: Report, b: Report) -> Report {
         overflows: a.overflows + b.overflows,
         shared_bytes: [0; 2],
         starved_sent: None,
+        records: Vec::new(),
     }
 }
 

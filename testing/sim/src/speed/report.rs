@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use driftsum_lab::Floors;
+use driftsum_protocol::record::HostRecord;
 use driftsum_protocol::{Epoch, Time};
 
 use super::Account;
@@ -74,6 +75,8 @@ pub struct Report {
     pub shared_bytes: [u64; 2],
     /// The bytes that the most starved host sent in the whole run, over the mean of all hosts.
     pub starved_sent: Option<f64>,
+    /// The live agents' own records of the steps. Empty unless steps are accounted for.
+    pub records: Vec<HostRecord>,
 }
 
 impl Report {
