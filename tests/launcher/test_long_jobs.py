@@ -148,6 +148,21 @@ def test_a_host_whose_rank_keeps_failing_gives_way_to_a_spare(hosts):  # noqa: F
     job.finish(0, 2, 3, 4)
 
 
+def test_a_rank_that_must_start_again_for_a_spare_does_not_join_first(hosts):  # noqa: F811
+    slow = """
+import os, pathlib, time
+assert '127.0.0.3:' not in os.environ['DRIFTSUM_HOST']
+import numpy, driftsum
+if (os.environ['RANK'], os.environ['DRIFTSUM_RESTARTS']) == ('2', '0'):
+    while 'has to start again' not in pathlib.Path('2.log').read_text():
+        time.sleep(0.01)
+"""
+    job = hosts(5, "--restart", "--spares=1", "--max-restarts=1", program=slow + RANK)
+    job.until(2, "[2] run 0 has 4 ranks")
+    job.finish(0, 2, 3, 4)
+    assert "rank 2: died of SIGKILL, then finished" in job.logs()
+
+
 @pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch")
 def test_a_replica_with_gloo_inside_meets_again_on_a_spare(hosts):  # noqa: F811
     job = hosts(5, "--restart", "--spares=1", program=TIED_RANK, max_missing=2, timeout="240s")

@@ -412,7 +412,9 @@ impl Ranks {
             }
             process.hung_since = is_hung.then(|| process.hung_since.unwrap_or_else(Instant::now));
             let is_due = process.hung_since.is_some_and(|at| at.elapsed() >= STACK_WITHIN);
-            let is_doomed = process.doomed_since.is_some_and(|at| at.elapsed() >= NEWS_WITHIN);
+            // One that is still starting holds nothing. If it were spared, it could join, and be killed at work.
+            let spared = if process.jobs.is_empty() { Duration::ZERO } else { NEWS_WITHIN };
+            let is_doomed = process.doomed_since.is_some_and(|at| at.elapsed() >= spared);
             if (is_due || is_doomed) && !is_precious {
                 process.lifeline.signal(&process.child, Signal::KILL);
             }
