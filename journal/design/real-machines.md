@@ -24,6 +24,9 @@ All figures are for the protocol of 22c44a5d, in floors, from one run each unles
 
 Nothing here shows the agents that were pinned for minutes, or the refusals for lack of memory. The simulator charges no time for deciding, and these clusters are too small.
 
+These six are rows of the gate, and add about two minutes of one core to it. As means over its seeds, with free processors, that protocol takes 1.60 (`one-far-host`), 2.13 (`storm`),
+1.72 (`lagging-nics`), 1.55 (`stolen`), 2.30 (`stolen-all`) and 2.24 (`throttled`). [The table](../../scenarios/gate.txt) has today's figures.
+
 ### A storm needs lag, and not only pauses
 
 We first expected pauses to make false borders. They don't: with a third of the hosts stopped for 90% of the time, kernel and all, none of 14 runs
