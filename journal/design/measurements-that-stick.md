@@ -46,9 +46,13 @@ Without a pause before the change, three sites took two view changes. So finding
 
 | case | before | now |
 |---|---|---|
-| `storm`: views after the first; mean wait | 2; 1.99 | 0; 1.27, and 1.04 once the storm is over |
+| `storm`: views after the first; mean wait | 2; 1.99 | 0; 1.28, and 1.04 once the storm is over |
 | 4 + 4 hosts, and a rank that is 1.5 s late in the first step: bytes over the ideal, in four steps | 1.15 | under 1.07 |
 | four groups of two, one with a host at a tenth: the first step | 12.2 s | 8.2 s |
+| *real*, the case of the late rank, one run each: the first step; bytes over the ideal | 1.96; 1.17 | 1.27; 1.07 |
+| *real*, `sites-narrow`, steps 1 to 5 of two alternating runs | 1.60, 1.74 | 1.80, 1.79 |
+
+The real runs had a load of 60 or more on 32 cores, so the last row needs a quiet machine to tell a loss from noise. Simulated, it is 1.33 both ways. A real `one-far-host` took 3.4 to 4.5 with either build, at a load of up to 228, and shows nothing.
 
 ### Small sites
 
