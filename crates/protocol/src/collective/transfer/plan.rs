@@ -168,7 +168,7 @@ impl Plan {
             result_bytes: 0,
             routes: Vec::new(),
             signature,
-            slice_bytes: slice_size.bytes(),
+            slice_bytes: slice_size.bytes_of(signature.dtype),
             shift: step.wrapping_add(group) % (1 << 32),
         };
         for route in routes {
