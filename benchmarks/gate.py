@@ -5,7 +5,7 @@
     ./x gate --record             # after a change that was meant to move them
 
 Each row runs twice: with agents that take no time, and with agents that share the lab's 32 cores.
-In scenarios/simulated, which no lab can hold, each host has 32 cores of its own.
+In scenarios/simulated, which no lab can hold, each host has its own 32, at the default costs.
 Simulated time is deterministic, so a figure moves only when the code does.
 """
 
@@ -31,6 +31,8 @@ MOST_WORST_LOSS = 0.25
 # A call with a shorter floor, in milliseconds, waits for round trips and not for bandwidth.
 LEAST_FLOOR_MS = 5
 LAB_CORES = 32
+# What work costs hosts that share a crowded virtual machine, as in `Machines::crowded`.
+CROWDED = ["--message-us=10.2", "--cpu-s-a-gb=0.69", "--local-s-a-gb=0.172", "--contention=0.115"]
 # The rows of 1,000 ranks take most of the time, so a machine with fewer cores leaves them out.
 CORES_FOR_THOUSAND = 8
 
@@ -44,6 +46,7 @@ def simulate(executable: str, arguments: str, charged: bool, seed: int) -> list[
     elif charged:
         hosts = int(re.findall(r"^hosts = (\d+)", path.read_text(), re.MULTILINE)[0])
         options += [f"--cores={max(LAB_CORES // hosts, 1)}", f"--machine-cores={LAB_CORES}"]
+        options += CROWDED
     command = [executable, "sim", str(path), f"--seed={seed}", *options]
     began = time.monotonic()
     output = subprocess.check_output(command, text=True)

@@ -1,5 +1,22 @@
 # Fitting the simulator's processor time
 
+## The defaults
+
+The first fit, below, has each further core of a machine make every byte 11.5% dearer. That describes a virtual machine whose 32 processors are all busy with the lab's hosts. But it was also applied to
+a host with 32 cores of its own, where it made a byte cost 3.6 s a GB, so that no number of cores could fill 200 Gbit/s. `shards-128` took 9.5 floors, and none of that said anything about the product.
+
+On a virtual Xeon (model 207), a byte's cost was then measured directly, and **stayed the same from 4 to 14 cores.** The defaults now come from those measurements, with results that [land](../design/one-pass.md), and with the ranks' passes included:
+
+| measured | which gives |
+|---|---|
+| A pressed deciding thread needs 13 µs to send a frame and receive one, and 17 µs for a call of 14 such pairs. With their acks, a pair is up to four messages | 4 µs a message |
+| 0.83 s for each GB sent on 8 hosts, where ranks hand over 0.57 GB for it. 0.95 s on 2 hosts, where they hand over 1 GB | 0.28 s a GB handed over, and 0.63 s a GB sent besides its messages |
+
+That is three costs from three measurements, so it is no test of the model. **Nothing shows that a byte is as cheap on 32 cores as on 14,** and a thread that isn't pressed takes 30 µs a pair, since it batches less.
+The gate's rows for the lab's scenarios, and three tests, keep the first fit's costs as `Machines::crowded`: they are the harder case.
+
+## The first fit
+
 The simulator could charge agents for each message and each byte, but the costs were guesses. The aim was to predict, within 15%, lab runs that
 they weren't fitted to. **Eight of twelve are within 15%, and the other four within 24%.**
 
@@ -28,7 +45,7 @@ and range of three runs on a quiet VM of 32 AMD EPYC processors, with the data p
 
 The costs: 10.2 µs a message, 0.69 s a GB on the wire, 0.172 s a GB handed over, and 11.5% more a byte for each further core of the machine.
 
-## The first model failed
+### The first model failed
 
 It had the first three costs only, and so expected twice the cores to halve the wait. Its best fit missed the fitted runs by up to 36%, and eight
 of the twelve others by 20% or more. But `open-4` takes 295, 210 and 207 ms on 8, 16 and 32 processors in all, while the agents' own processor time for a GB
@@ -36,7 +53,7 @@ rises from 1.1 to 1.4 and 1.8 s. The cores share one memory, and probably are ha
 
 **I chose that term after seeing all seventeen runs.** No value was fitted to the twelve, but they are a weaker test than fresh runs would be.
 
-## What is still wrong
+### What is still wrong
 
 - Three misses are too fast, on shaped links whose limit is near the processors'. The lab's shapers take processor time themselves, and
   the machine's other tenants delay threads. Neither is modelled. One run's own range is up to 30%.

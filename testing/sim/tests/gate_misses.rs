@@ -1,7 +1,5 @@
 //! Limits that rows of `scenarios/gate.txt` once met, and miss on the same seeds today. The gate itself takes more seeds.
 
-use std::num::NonZero;
-
 use driftsum_lab::scenario::Scenario;
 use driftsum_sim::speed::{Machines, run_scenario};
 
@@ -9,8 +7,7 @@ use driftsum_sim::speed::{Machines, run_scenario};
 #[test]
 fn still_open_noisy_rows_of_the_gate_miss_their_limits_on_their_first_seeds() {
     let free = Machines::default();
-    let charged =
-        Machines { cores: NonZero::new(4), machine_cores: NonZero::new(32), ..Machines::default() };
+    let charged = Machines::crowded(4);
     let parse = |text| Scenario::parse(text).unwrap();
     let flaps = Scenario { steps: 20, ..parse(include_str!("../../../scenarios/flaps.toml")) };
     let rows = [

@@ -1,7 +1,6 @@
 //! Agents name the NICs and paths that are at fault, and no others.
 
 use std::collections::BTreeSet;
-use std::num::NonZero;
 
 use driftsum_lab::scenario::Scenario;
 
@@ -14,7 +13,7 @@ const SIX_HOSTS: &str = "hosts = 6\nrails = 4\nrail_mbit = 250\nbytes = 33554432
 /// Processors that can move only so many NICs' worth of 250 Mbit/s, each way.
 fn short_of_processors(nics: f64) -> Machines {
     let cpu_s_a_gb = 1.0 / (nics * 0.031_25);
-    Machines { cores: NonZero::new(1), cpu_s_a_gb, local_s_a_gb: 0.0, ..Machines::default() }
+    Machines { cpu_s_a_gb, local_s_a_gb: 0.0, contention: 0.0, ..Machines::crowded(1) }
 }
 
 /// The host and rail of each NIC that an agent warns of.
@@ -99,8 +98,7 @@ fn a_nic_that_is_used_only_in_bursts_is_not_blamed_for_their_queues() {
 fn a_fast_nic_is_named_in_a_sharded_job() {
     let cluster = "hosts = 4\nranks_per_host = 8\nreplicas = 4\nrails = 4\nrail_mbit = 5000\n\
                    buckets = 40\nbytes = 3500000\nsteps = 3";
-    let machines =
-        Machines { cores: NonZero::new(2), machine_cores: NonZero::new(32), ..Machines::default() };
+    let machines = Machines::crowded(2);
     assert_names(&[(2, 1)], cluster, &slow(2, 0.1, "both"), &machines);
 }
 
@@ -109,8 +107,7 @@ fn a_fast_nic_is_named_in_a_sharded_job() {
 fn among_moving_stragglers_only_the_slow_nics_are_named() {
     let text =
         include_str!("../../../../scenarios/moving.toml").replace("steps = 30", "steps = 12");
-    let machines =
-        Machines { cores: NonZero::new(2), machine_cores: NonZero::new(32), ..Machines::default() };
+    let machines = Machines::crowded(2);
     let slow = [(1, 0), (1, 3), (3, 3), (4, 1), (5, 1), (6, 1), (6, 2), (7, 3), (11, 3)];
     assert_eq!(named(&text, &machines, 1), slow.into());
 }
