@@ -1,51 +1,39 @@
-# Who stores a result, and when does a socket borrow pages?
+# How few times can a sum touch its bytes, with every CRC kept?
 
 ## The problem
 
-A profile of 8 hosts with 8 groups each, on a virtual Xeon at 22c44a5d, gave 0.94 processor-seconds for each GB that a host sends. Bare TCP by `sendfile` took 0.46.
-Checking arrivals and storing results took 0.11 of that, copies into sockets that were full 0.03, and bookkeeping, `malloc` and wake-ups 0.19.
-A slice of a result was read and checked by one worker, passed through the loop, and was fetched again by another to be stored.
+A profile of `open-2` gave sums 21% of an agent's time and CRCs 20%, and each waited for memory in turn. Then [the check for corruption](corruption.md) added a CRC
+after each operand's last use, and calls that processors limit became 1.2 to 1.5 times slower.
 
-The lab had hidden the size of the gap: its bare TCP copied every byte with `send`, while Driftsum lent its pages with `sendfile`.
+## The decision
 
-## What each change gains
+A sum is one loop ([`arithmetic.rs`](../../crates/agent/src/memory/arithmetic.rs)). It loads 256 bytes of each operand, prefetches 4 KiB ahead, folds the registers into that operand's CRC,
+adds them, folds the sum into its own CRC, and streams it past the cache. The tree is a postfix program whose top stays in registers. The same loop can write over an operand,
+and save that operand elsewhere. Copies and bare CRCs are built from the same parts ([`pass/`](../../crates/ipc/src/pass/mod.rs)), in the ranks too.
 
-Lab runs on a quiet virtual EPYC whose 32 cores all hosts share, three rounds in shuffled order. Each cell has the mean waits in ms, and the agents' processor-seconds a GB. Each row of Driftsum includes those above it. All builds gave the same bits.
+The loop is generic over a *form*, which supplies only loads, stores and the fold. The arithmetic is plain Rust on arrays, which the compiler vectorises for each form. In the
+AVX-512 form for float32 the disassembly keeps two operands and their sum in registers throughout.
 
-```sh
-python benchmarks/table.py -n 3 -l tcp -l OLD/.venv/bin/python -l driftsum open-2:12,compute_ms=100 fast:10,compute_ms=100 \
-    open-shards-2:9,buckets=30,compute_ms=300 open-shards-4:9,hosts=8,replicas=8,buckets=10,compute_ms=300
-```
+One thread of a busy Zen 5 EPYC, in µs for 256 KiB of float32. The first row is from [the earlier page](corruption.md#the-cost), in another sitting and at `opt-level = 2`, so it shows only the size of the gain.
 
-| | one call, 2 hosts | shards, 2 hosts | shards, 8 hosts | `fast`, 20 Gbit/s |
-|---|---|---|---|---|
-| bare TCP by `send` | 33, 36, 30 | 84, 98, 86 | 206, 222, 209 | |
-| **the roofline:** bare TCP, which may choose `sendfile` | 20, 21, 22; 0.81 | 60, 61, 55; 0.87 | 120, 133, 123; 0.84 | |
-| 22c44a5d | 58, 47, 55; 1.13 | 120, 116, 119; 1.22 | 250, 231, 222; 1.62 | 194, 190, 191; 1.87 |
-| every connection lends | 59, 50, 51; 1.13 | 119, 114, 117; 1.20 | 207, 229, 212; 1.56 | 190, 189, 190; 1.80 |
-| results land | 51, 47, 51; **0.94** | 117, 112, 116; **1.17** | 190, 202, 211; **1.43** | 193, 194, 187; **1.71** |
+| operands | 2, in the cache | 4 | 8 | 2, from memory | 4 | 8 |
+|---|---|---|---|---|---|---|
+| before | 26 to 46 | 48 to 84 | 92 to 161 | 70 to 82 | 137 to 151 | 165 to 292 |
+| **AVX-512** | 21 | 44 | 93 | **29** | **67** | **129** |
+| AVX2 with VPCLMULQDQ | 31 | 57 | 139 | 37 | 72 | 179 |
+| AVX2 with PCLMULQDQ | 84 | 156 | 295 | 113 | 194 | 365 |
+| portable | 129 | 236 | 506 | 219 | 450 | 584 |
 
-- **The old baseline took 1.4 to 1.7 times as long as it should have.** On 8 hosts it made 22c44a5d look like 0.9 of bare TCP, when it had 0.53. Earlier pages' ratios to bare TCP are too kind by about that much.
-- **Always lending** gains 0 to 4% of the cost, which three runs can't tell from nothing. It stays because it leaves one way to write a frame.
-- **Landing** takes 3 to 17% off the cost. The wait falls by 0 to 7%, since the ranks' own passes, for the CRCs and the copy of their inputs, are as they were.
+A bare CRC takes 4.8 in the cache, so two operands and their sum can't take under 14. A copy with its CRC takes 5.0 in the cache, and 15 from memory. The carry-less multiplier
+is the limit: this processor takes two cycles for one of any width, which is why the narrow forms look so bad here. They have not been timed on the processors that need them, and
+nothing has run on ARM.
 
-With both, Driftsum has 0.41, 0.51 and 0.61 of bare TCP's speed in the three unshaped columns, and had 0.38, 0.50 and 0.53.
+## What failed
 
-## Choices
+**Strips through the L1 cache.** The first version kept the old kernels. It summed 4 KiB into scratch space, took the operands' CRCs, and then streamed the strip with its CRC
+([the patch](one-pass-strips.patch)). `test_training_stays_right_while_bits_flip_at_random` got a wrong sum from it in its first run. A strip had no CRC while its thread waited for
+memory, which was most of the time, and scratch space is always at the same address, so a flip there is the likely cause. In registers there is no such place. Only the sums of subtrees
+that wait for a sibling lie on the stack, 256 or 512 bytes each, for nanoseconds.
 
-**A damaged slice is stored, too.** Checking first would keep the second pass, though from the cache. Nobody reads a slice before the node holds it, and the input that it may overwrite has been summed, so the next copy of the frame repairs everything.
-
-**A lock for each slice,** which a reader holds while it copies. The loop waits for one only if a repeated frame, or the end of a try at the step, meets that very copy. The workers' barrier would have spared it that wait, but covers only the tasks that the loop has handed out, and not reads.
-A prototype kept its list of results in a global variable, and named a result without its call's signature. A peer's slice of a *different* call could then have overwritten an array before the mismatch was noticed.
-
-**What doesn't land,** and so keeps the store jobs alive:
-
-| a slice that | why |
-|---|---|
-| goes to several ranks' arrays | Eight copies would keep a reader from its socket, and landing saves only one pass of nine. Not measured |
-| comes by RDMA | A NIC's completions are read by one thread at a time. Not measured |
-| is passed on | It is read again at once, and its block is still in the cache |
-| is compressed | Decoding costs far more than the pass |
-| comes before the host's own call, or belongs to a result under 128 KiB | Its place isn't settled, or listing it costs more than the pass |
-
-In a model of the data path in C, reading straight from the socket into the result gained nothing over reading into a block in the cache.
+**The library's CRC.** `crc-fast` can't take bytes from registers, or store them. So the fold is ours on x86, and a test compares every form with the library at every alignment.
+The portable form still uses it.
