@@ -73,6 +73,7 @@
 | [cost-of-a-byte](cost-of-a-byte.md) | What does a byte still cost in the agent? |
 | [cost-of-a-frame](cost-of-a-frame.md) | Where does a sharded step lose its time on real processes? |
 | [results-in-place](results-in-place.md) | Should the agent write a result straight into the rank's array? |
+| [frames-in-a-stream](frames-in-a-stream.md) | How large are the frames of many calls at a time? |
 | [results-that-land](results-that-land.md) | Who stores a result, when does a socket borrow pages, and how fast is bare TCP really? |
 | [small-calls](small-calls.md) | How can a small call take less time than Gloo's, although it commits? |
 | [the-client-as-a-machine](the-client-as-a-machine.md) | How can the client's rules be tested without processes? |

@@ -44,8 +44,16 @@ A prototype kept its list of results in a global variable, and named a result wi
 |---|---|
 | goes to several ranks' arrays | Eight copies would keep a reader from its socket, and landing saves only one pass of nine. Not measured |
 | comes by RDMA | A NIC's completions are read by one thread at a time. Not measured |
-| is passed on | It is read again at once, and its block is still in the cache |
+| comes by a relay | Its reader can't tell whether it is for this host |
 | is compressed | Decoding costs far more than the pass |
 | comes before the host's own call, or belongs to a result under 128 KiB | Its place isn't settled, or listing it costs more than the pass |
+
+**A wrong guess:** at first a slice that must be passed on didn't land, since its block is still in the cache. But no socket can borrow a block. On a busy machine a seventh of all large frames were copied into their sockets,
+which took 8% of the workers' time, and hardly any were once such slices landed. That takes another [6 to 12% off the cost](frames-in-a-stream.md#the-rule) in two shapes of three.
+
+## Where the rest goes
+
+By `perf` on 4 busy hosts with 20 buckets, before that last change, the loop had a seventh of the agent's time. It is flat: `malloc` is 7% of it, `memmove` 5%, and no function of ours much over 2%.
+Of the workers' time, receiving takes 39%, sending 27%, sums and landing 19%, sleeping and waking 5%, and our other code 7%. About 9%, within the first two, is the kernel's work on single pages. An array of 3.5 MB has only one huge page, so one arena for a rank's arrays may save some of that.
 
 In a model of the data path in C, reading straight from the socket into the result gained nothing over reading into a block in the cache.

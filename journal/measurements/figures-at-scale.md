@@ -137,8 +137,8 @@ one group, or else 512 groups of 8 that each sum 80 buckets. Each cell has the w
 
 | shape, on NICs of 25 Gbit/s | ring, healthy | ring, one NIC at a tenth | Driftsum on 32 cores: a job's first step | two steps with stragglers |
 |---|---|---|---|---|
-| one group | 22 | 224 | 206 | **110, 123** |
-| sharded | 157 | 1,568 | 666 | **417, 436** |
+| one group | 22 | 224 | 62 | **34, 37** |
+| sharded | 157 | 1,568 | 229 | **75, 88** |
 
 ```sh
 options="--steps 3 --cores 32 --delay-us 5 --jitter-us 5 --burst-us 0"
@@ -146,13 +146,12 @@ driftsum sim scenarios/simulated/ranks-4096.toml $options              # 7 minut
 driftsum sim scenarios/simulated/shards-4096.toml $options --apart     # 7 core-minutes, on all cores
 ```
 
-**At these speeds the agent is limited by its processors.** It beats a ring with a slow NIC 1.9 times in one group and 3.6 times sharded, and a healthy ring nowhere. Faster NICs make the ring faster
-and leave the agent as it is, so at 100 Gbit/s the ring takes 56 and 392 ms even with its slow NIC, and wins.
+**At these speeds the agent is limited by its processors,** and those steps take 1.7 to 2.2 floors. This page once had 110 and 123 ms, and 417 and 436. Those came from a cost for contention that [was fitted to a crowded machine](processor-time.md#the-defaults).
 
-- Stragglers are 5% of NICs at a tenth and 5% of ranks late, drawn anew for each step. The wait counts from the last rank's call, so work done before then is not in it: a healthy sharded step takes about 460 ms.
+- Stragglers are 5% of NICs at a tenth and 5% of ranks late, drawn anew for each step. The wait counts from the last rank's call, so work done before then is not in it, while it is in the ring's. A healthy sharded step can't take less than the ring's 157 ms.
 - The ring is arithmetic: 2 S (H - 1) / H for each group over eight NICs, at the pace of the slowest, with no processor time.
-- The processor costs are [fitted to one VM](processor-time.md) and to an earlier data path, where they predicted eight of twelve other runs within 15%. No lab run gave a host more than 8 cores, so 32 is an extrapolation.
-- Each figure is one run, of the change that became 5be7556.
+- The processor costs were [measured on one VM](processor-time.md#the-defaults), on at most 14 cores, so 32 is an extrapolation.
+- Each figure is one run, with [frames that double](../design/frames-in-a-stream.md) but before their bound of 10,000 a second.
 
 Without `--cores`, agents take no time. Those steps with stragglers then take 1.34 and 1.36 floors in one group, and 1.24 and 1.51 sharded (at 9979a53). **These figures measure the scheduler, and describe no real job.**
-An agent sizes frames by [what they cost it](../design/frame-size.md#measuring-what-a-frame-costs), so one that takes no time sends 380,000 a second, where the fitted agent manages 25,000.
+An agent sizes frames by [what they cost it](../design/frame-size.md#measuring-what-a-frame-costs), so one that takes no time sends 380,000 a second, where a real one manages 72,000.

@@ -5,7 +5,7 @@
 The first fit, below, has each further core of a machine make every byte 11.5% dearer. That describes a virtual machine whose 32 processors are all busy with the lab's hosts. But it was also applied to
 a host with 32 cores of its own, where it made a byte cost 3.6 s a GB, so that no number of cores could fill 200 Gbit/s. `shards-128` took 9.5 floors, and none of that said anything about the product.
 
-On a virtual Xeon (model 207), a byte's cost was then measured directly, and **stayed the same from 4 to 14 cores.** The defaults now come from those measurements, with results that [land](../design/one-pass.md), and with the ranks' passes included:
+On a virtual Xeon (model 207), a byte's cost was then measured directly, and **stayed the same from 4 to 14 cores.** The defaults now come from those measurements, with results that [land](../design/results-that-land.md), and with the ranks' passes included:
 
 | measured | which gives |
 |---|---|
@@ -14,6 +14,9 @@ On a virtual Xeon (model 207), a byte's cost was then measured directly, and **s
 
 That is three costs from three measurements, so it is no test of the model. **Nothing shows that a byte is as cheap on 32 cores as on 14,** and a thread that isn't pressed takes 30 µs a pair, since it batches less.
 The gate's rows for the lab's scenarios, and three tests, keep the first fit's costs as `Machines::crowded`: they are the harder case.
+
+On the EPYC whose 32 processors the lab's hosts share, contention is real: `open-4` costs its agents 0.68, 0.94 and 1.23 s a GB on 8, 16 and 32 processors, and takes 170, 128 and 94 ms (medians of three).
+That machine has not been fitted again.
 
 ## The first fit
 
