@@ -71,7 +71,8 @@ class Rails:
         entry = "fdb append {} dev {} dst {} self permanent"
         entries = [entry.format(_mac(host, rail), tunnel, there) for host, there in others.items()]
         self._switch.batch("bridge", entries)
-        neighbour = "neigh add {} lladdr {} dev {} nud permanent"
+        # A quicker host may already have sent a packet, which leaves an unanswered entry.
+        neighbour = "neigh replace {} lladdr {} dev {} nud permanent"
         self.host.batch(
             "ip",
             [
