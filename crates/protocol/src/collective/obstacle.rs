@@ -3,13 +3,14 @@
 use super::transfer::Transfer;
 use super::{Calls, Collectives};
 use crate::record::{Cause, Obstacle, Who};
-use crate::{GroupId, Memory, Rank};
+use crate::{GroupId, Host, Memory, Rank};
 
 /// How many groups are looked at, which bounds the work of a sample.
 const MOST_GROUPS: usize = 32;
 
 impl<M: Memory> Collectives<M> {
     /// `is_blocked`: a rank is itself waiting for others. `is_moving`: frames have lately come or been acknowledged.
+    /// `silent`: the neighbours that answer nobody.
     ///
     /// No rate goes into this, since a host's estimates may be the very thing that is wrong. A host whose own links set
     /// the pace has frames queued to or from most of its neighbours. If a peer sets it, the other queues have run dry.
@@ -18,6 +19,7 @@ impl<M: Memory> Collectives<M> {
         calls: &dyn Calls<M::Input>,
         is_blocked: impl Fn(Rank) -> bool,
         is_moving: bool,
+        mut silent: impl Iterator<Item = Host>,
     ) -> Obstacle {
         let open = || self.transfers.oldest_of_each_group().take(MOST_GROUPS);
         let call =
@@ -56,7 +58,15 @@ impl<M: Memory> Collectives<M> {
         }
         match group {
             GroupId::COMMITS => found(Cause::Commit, oldest.laggard()),
-            _ => found(Cause::Peer, queues.longest.map(Who::Host).or_else(|| oldest.laggard())),
+            _ => {
+                // The other owners of slices may only be waiting for a silent host's leaves.
+                let silent =
+                    silent.find(|&host| oldest.group_view.neighbours().any(|it| it == host));
+                found(
+                    Cause::Peer,
+                    silent.or(queues.longest).map(Who::Host).or_else(|| oldest.laggard()),
+                )
+            }
         }
     }
 }

@@ -22,7 +22,9 @@ impl<M: Memory> record::Scene for Scene<'_, M> {
 
     fn obstacle(&self, is_moving: bool) -> Obstacle {
         let is_blocked = |rank| self.ranks.get(rank).is_some_and(|local| local.is_blocked());
-        self.collectives.obstacle(self.ranks, is_blocked, is_moving)
+        let dead = self.transport.dead_paths().map(|it| it.0);
+        let silent = dead.filter(|&host| self.transport.troubles_most(host));
+        self.collectives.obstacle(self.ranks, is_blocked, is_moving, silent)
     }
 
     fn name(&self, group: GroupId) -> String {

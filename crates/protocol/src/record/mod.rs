@@ -144,6 +144,8 @@ pub(crate) struct Recorder {
     /// When the driver last gave its usage, and the time in calls since.
     measured: Time,
     unmeasured: Duration,
+    /// Whether the driver gives its usage at all.
+    is_measured: bool,
     /// What the last sample found, with the share of each of [`BUSY`]. It also stands for the end of an entry.
     sample: (Obstacle, [f64; 3]),
 }
@@ -167,6 +169,7 @@ impl Recorder {
             busy: Default::default(),
             measured: now,
             unmeasured: Duration::ZERO,
+            is_measured: false,
             sample: (Obstacle { cause: Cause::Peer, who: None, group: None }, [0.0; 3]),
         }
     }
@@ -176,12 +179,16 @@ impl Recorder {
     pub fn advance(&mut self, now: Time, scene: &impl Scene) {
         if now > self.now {
             self.count(now, scene);
-            self.sample_if_due(scene);
+            // An agent may be stopped in the middle of a turn. Only its usage shows that, so the sample waits for the next turn.
+            if !self.is_measured {
+                self.sample_if_due(scene);
+            }
         }
     }
 
     /// As [`Recorder::advance`]. `usage` gives the agent's since it was last called, which is only now and then.
     pub fn measure(&mut self, now: Time, scene: &impl Scene, usage: impl FnOnce() -> Usage) {
+        self.is_measured = true;
         self.count(now.max(self.now), scene);
         // What the agent does for its peers between this host's calls must not count towards the next.
         let is_stale = self.in_calls == 0 && self.now >= self.measured + SAMPLE_EVERY;
