@@ -116,6 +116,13 @@ impl<M: Simulated> Process<M> {
                 self.to_call.clear();
                 self.abort_iteration(now, "its host leaves");
             }
+            // A pre-empted program catches this and goes on to its next entry, where it can save.
+            Err(failure) if failure.kind == ErrorKind::Incomplete && self.attempt.is_none() => {
+                assert!(self.was_hurried, "a wait between iterations has failed: {failure}");
+                mark("a call between iterations gives way to a save".into());
+                self.to_call.clear();
+                self.activity = Activity::Idle;
+            }
             Err(failure) => note_timeout("a call", &failure),
         }
         self.call_wait = None;

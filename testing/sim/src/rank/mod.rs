@@ -118,6 +118,8 @@ pub struct Process<M: Simulated> {
     start: Option<Wait>,
     entering: Option<Entering>,
     call_wait: Option<CallWait>,
+    /// Its agent has told it to give up what it waits for, and save.
+    was_hurried: bool,
     exit: Option<Exit>,
     /// The program's latest block.
     block: BlockId,
@@ -165,6 +167,7 @@ impl<M: Simulated> Process<M> {
             start: None,
             entering: None,
             call_wait: None,
+            was_hurried: false,
             exit: None,
             block: BlockId::default(),
             name: None,

@@ -42,7 +42,8 @@ impl<M: Simulated> Process<M> {
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
-            Notice::HostLeaves | Notice::GiveUp => {}
+            Notice::GiveUp => self.was_hurried = true,
+            Notice::HostLeaves => {}
             Notice::Save
             | Notice::List
             | Notice::Away(_)
