@@ -26,7 +26,7 @@ The agents logged 5,150 drops of leaves, 1,917 steps that were turned away, and 
 - **The bound.** Six hosts summed 384 MiB each in four groups, with one rank 4 s late. With a budget of 32 MiB, the agents' private memory peaked at 84 to 130 MiB. With an ample one it peaked at 143 to 476.
 - **The lab.** Eight rough seeds passed, three of them with sites. So did `sites-narrow` with no spare memory and windows of one slice, in 25 floors.
 - **Borders.** In the simulator, a site of one host behind a narrow link takes 5 to 7% longer than on 22c44a5d: 1.72 floors for 1.61 among 48 hosts. A site of two takes 1.57 for 3.38. That is one seed each.
-- **`driftsum timeline`** gave a clear error for a wrong token, no token, bad addresses and bad counts. It replaces control characters in a group's name, but prints U+202E, which reverses the text after it.
+- **`driftsum timeline`** gave a clear error for a wrong token, no token, bad addresses and bad counts. It replaces control characters in a group's name, but printed U+202E, which reverses the text after it. That is fixed.
 
 **One run failed, by its workload's fault.** In `scarce` 1, a host with too little memory refused the same call five times, and the job ended with `TooManyAborts`, as documented. It began anew three times, and the checker took the four
 jobs for one. Judged one by one, they have no violation. Transactional seeds now have at least 330 MiB.

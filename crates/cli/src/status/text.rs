@@ -109,8 +109,11 @@ pub(super) fn section(title: &str, mut lines: Vec<String>) -> String {
         let more = lines.split_off(MAX_LINES - 1).len();
         lines.push(format!("and {more} more"));
     }
-    // Users choose the names of groups and hosts, and those must not steer a terminal.
-    lines.iter_mut().for_each(|line| *line = line.replace(char::is_control, "\u{fffd}"));
+    // Users choose the names of groups and hosts, and those must not steer a terminal, or reverse the text after them.
+    let steers = |it: char| {
+        it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    lines.iter_mut().for_each(|line| *line = line.replace(steers, "\u{fffd}"));
     format!("{title:12}{}\n", lines.join(&format!("\n{:12}", "")))
 }
 
@@ -299,5 +302,14 @@ fn span(seconds: f64) -> String {
     match seconds {
         ..60.0 => format!("{seconds:.1}s"),
         _ => humantime::format_duration(Duration::from_secs(seconds as u64)).to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_neither_steers_the_terminal_nor_reverses_its_line() {
+        let text = super::section("groups", vec!["é\u{1b}[2J\u{202e}b".into()]);
+        assert_eq!(text, "groups      é\u{fffd}[2J\u{fffd}b\n");
     }
 }
