@@ -22,6 +22,7 @@
 | [moving-the-top-row](moving-the-top-row.md) | How does a rack behind a slow uplink carry less? |
 | [drawn-scenarios](drawn-scenarios.md) | Where do drawn scenarios lose their time, and how much of that could any schedule save? |
 | [real-machines](real-machines.md) | How do the lab and the simulator show starved hosts, bonds and spines, and where do the two still differ? |
+| [ways](ways.md) | What if each direction of each connection is measured, scheduled and replaced by itself? A prototype, with its patch. |
 | [slow-paths-in-small-groups](slow-paths-in-small-groups.md) | How is a slow path noticed with one or two peers, and who relays? |
 | [the-gate](the-gate.md) | How does CI notice a loss of speed, with no timed test? |
 | [first-step-and-shallow-queues](first-step-and-shallow-queues.md) | How do frames find their size in a first step? What was first tried for shallow switch queues? |
