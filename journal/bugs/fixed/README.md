@@ -667,3 +667,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
 - [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
+- [The launcher misses a rank's exit, and never ends](the-launcher-misses-a-ranks-exit.md)

@@ -61,9 +61,16 @@ impl Signals {
     pub fn take(&mut self) -> News {
         let mut news = News::default();
         let mut caught = Vec::from_iter(self.delivery.pending());
-        self.reap(&mut news.exits);
-        // A rank may have exited because of a signal that came to both of us just now.
-        caught.extend(self.delivery.pending());
+        loop {
+            self.reap(&mut news.exits);
+            // A rank may have exited because of a signal that came to both of us just now.
+            let more = Vec::from_iter(self.delivery.pending());
+            caught.extend(&more);
+            // Nothing else would wake the launcher for a child that has ended since the reaping.
+            if !more.contains(&SIGCHLD) {
+                break;
+            }
+        }
         for signal in caught.into_iter().filter(|&it| it != SIGCHLD) {
             let earlier = self.stop.filter(|_| STOP_SIGNALS.contains(&signal));
             if earlier.is_some_and(|(_, at)| at.elapsed() < ECHO) {
