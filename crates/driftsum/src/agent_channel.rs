@@ -289,7 +289,7 @@ impl AgentReceiver {
     pub fn next(&mut self) -> io::Result<Option<Notice<Span>>> {
         loop {
             match self.ahead.pop_front().map_or_else(|| self.decode(), |it| it.map(Some))? {
-                Some(ToRank::Attach(_) | ToRank::Reservations(_)) => {}
+                Some(ToRank::Attach(_) | ToRank::Reservations(_) | ToRank::Returned(_)) => {}
                 Some(ToRank::Checksum(checksum)) => self.checksum = checksum,
                 Some(ToRank::Detach(id)) => drop(self.segments.remove(&id)),
                 Some(ToRank::Notice(notice)) => {

@@ -47,7 +47,8 @@ pub enum ToAgent {
     Expect(u64),
     /// What it means from now on if the connection ends with no `Close`, as it does when the process calls `_exit`.
     IfSilent(Silence),
-    /// Comes just before each `Call` and `Filled`, and is about that call.
+    /// Comes just before each `Call` and `Filled`, and is about that call. An `Offer` with bytes has one too, or several whose
+    /// prefixes follow each other.
     Manifest(Manifest),
     /// A result did not have its [`ToRank::Checksum`]. The agent ends.
     BadResult,
@@ -90,4 +91,6 @@ pub enum ToRank {
     /// Comes just before each `Done` with a result. It is what the rank's part contributes to the CRC of the host's whole
     /// result: see [`crate::checksum::shift`].
     Checksum(u32),
+    /// The agent is done with the bytes of an `Offer`, so the rank may write to them again if it has kept them.
+    Returned(Span),
 }

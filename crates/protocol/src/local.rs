@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::status::Trouble;
 use crate::{
-    Fault, Group, GroupId, Incarnation, Listing, Rank, Ranks, Signature, Splits, StateName, Step,
-    iteration,
+    Fault, Group, GroupId, Incarnation, Item, Label, Listing, Rank, Ranks, Signature, Splits,
+    StateName, Step, iteration,
 };
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.
@@ -76,6 +76,64 @@ pub enum Request<I> {
     WriteHangs,
     /// For the launcher's exit code: why the program closes, if the rank knows.
     Ends(EndsBy),
+    /// About following, and about serving the followers of the rank's shard.
+    Feed(FeedRequest<I>),
+}
+
+/// See [`Request::Feed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum FeedRequest<I> {
+    /// The program can make and replay records. It may be said at any time, and holds for as long as the connection.
+    Follows,
+    /// A sealed record, or a snapshot, that leads `to` the committed state which the rank has. It comes before the `Enter`
+    /// that begins from that state. All the bytes are there, and never change while the agent has them. There are none if the
+    /// rank can't make the item.
+    Offer { item: Item, to: StateName, bytes: Option<I>, crc: u32 },
+    /// Answers [`FeedNotice::Replay`]: the rank now has this state.
+    Replayed(StateName),
+}
+
+impl<I> FeedRequest<I> {
+    /// The same request, with its bytes named in another way.
+    pub fn try_map<J, E>(
+        self,
+        convert: impl FnOnce(I) -> Result<J, E>,
+    ) -> Result<FeedRequest<J>, E> {
+        Ok(match self {
+            FeedRequest::Follows => FeedRequest::Follows,
+            FeedRequest::Offer { item, to, bytes, crc } => {
+                FeedRequest::Offer { item, to, bytes: bytes.map(convert).transpose()?, crc }
+            }
+            FeedRequest::Replayed(state) => FeedRequest::Replayed(state),
+        })
+    }
+}
+
+/// See [`Notice::Feed`]. Only a rank that has sent [`FeedRequest::Follows`] gets any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedNotice<B> {
+    /// Whether to make a record of each iteration whose commit is told from now on. At first it is false.
+    MakeRecords(bool),
+    /// Offer a snapshot before the next `Enter`.
+    MakeSnapshot,
+    /// Apply this record, or load this snapshot. It comes only while the rank waits to enter, and one at a time. The bytes are
+    /// on loan, like a result's.
+    Replay(Label, B),
+}
+
+impl<B> FeedNotice<B> {
+    /// The same notice, with its bytes named in another way.
+    pub fn try_map<C, E>(
+        self,
+        convert: impl FnOnce(B) -> Result<C, E>,
+    ) -> Result<FeedNotice<C>, E> {
+        Ok(match self {
+            FeedNotice::MakeRecords(makes) => FeedNotice::MakeRecords(makes),
+            FeedNotice::MakeSnapshot => FeedNotice::MakeSnapshot,
+            FeedNotice::Replay(label, bytes) => FeedNotice::Replay(label, convert(bytes)?),
+        })
+    }
 }
 
 /// See [`Request::Ends`].
@@ -132,6 +190,8 @@ pub enum Notice<B> {
     /// The job has no use for this state of the rank's: it has committed past it, or can never go on. It may come before
     /// `Stuck`.
     Passed(StateName),
+    /// About following, and about serving the followers of the rank's shard.
+    Feed(FeedNotice<B>),
 }
 
 impl<B> Notice<B> {
@@ -157,6 +217,7 @@ impl<B> Notice<B> {
             Notice::Rejoined { step } => Notice::Rejoined { step },
             Notice::NewRun { run, step } => Notice::NewRun { run, step },
             Notice::Refused(fault) => Notice::Refused(fault),
+            Notice::Feed(notice) => Notice::Feed(notice.try_map(convert)?),
             Notice::Save => Notice::Save,
             Notice::Passed(state) => Notice::Passed(state),
             Notice::List => Notice::List,

@@ -1,6 +1,7 @@
 //! One rank's connection: its segments, and the results that it has been lent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -200,6 +201,10 @@ impl RankConnection {
             }
             Notice::Rejoined { step } => Notice::Rejoined { step },
             Notice::NewRun { run, step } => Notice::NewRun { run, step },
+            Notice::Feed(notice) => {
+                let Ok(notice) = notice.try_map(|bytes| Ok::<_, Infallible>(self.lend(bytes)));
+                Notice::Feed(notice)
+            }
             Notice::Save => Notice::Save,
             Notice::List => Notice::List,
             Notice::Away(ranks) => Notice::Away(ranks),
@@ -266,6 +271,7 @@ pub fn resolve(
         Request::Call { group, step, signature, splits, input, filled } => {
             Request::Call { group, step, signature, splits, input: find(input)?, filled }
         }
+        Request::Feed(request) => Request::Feed(request.try_map(|span| find(span).ok_or(())).ok()?),
         Request::Join(group) => Request::Join(group),
         Request::Filled { group, step, filled } => Request::Filled { group, step, filled },
         Request::Explain { group } => Request::Explain { group },

@@ -200,7 +200,7 @@ impl<D: Driver> Client<D> {
             Notice::Rejoined { step } if self.standing.is_rejoining() => {
                 self.begin_incarnation(None, step);
             }
-            Notice::Rejoined { .. } => {}
+            Notice::Rejoined { .. } | Notice::Feed(_) => {}
             Notice::NewRun { run, .. } => self.standing.handle_run(run),
             // Until the new incarnation has begun, these are about the old one.
             Notice::Iteration(_) | Notice::Save if self.standing.is_rejoining() => {}

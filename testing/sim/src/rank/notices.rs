@@ -43,7 +43,7 @@ impl<M: Simulated> Process<M> {
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
             Notice::GiveUp => self.was_hurried = true,
-            Notice::HostLeaves => {}
+            Notice::HostLeaves | Notice::Feed(_) => {}
             Notice::Save
             | Notice::List
             | Notice::Away(_)
