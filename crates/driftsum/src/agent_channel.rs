@@ -33,6 +33,9 @@ const PROMPT_RETURN_BYTES: u64 = 1 << 20;
 /// segment loses its connection.
 const SPARE_DESCRIPTORS: u64 = 16;
 
+/// This many checksums cover 1 GiB, and are far below the largest message.
+const PREFIXES_PER_MANIFEST: usize = 1 << 18;
+
 /// How many messages an idle rank reads ahead. Later ones stay in the socket and the agent's queue, which is bounded.
 const MAX_READ_AHEAD: usize = 4096;
 
@@ -184,6 +187,14 @@ impl AgentSender {
     /// Queues a `Call` or a `Filled`.
     pub fn push_input(&mut self, manifest: Manifest, request: Request<Span>) {
         self.sender.push(&ToAgent::Manifest(manifest));
+        self.push(request);
+    }
+
+    /// Queues an `Offer`, with the checksums of all its bytes.
+    pub fn push_offer(&mut self, prefixes: &[u32], request: Request<Span>) {
+        for prefixes in prefixes.chunks(PREFIXES_PER_MANIFEST).map(<[u32]>::to_vec) {
+            self.sender.push(&ToAgent::Manifest(Manifest { prefixes, ..Manifest::default() }));
+        }
         self.push(request);
     }
 
@@ -363,7 +374,7 @@ impl AgentReceiver {
 
     /// Finds the result that the last notice names. If the notice lends it, dropping the loan releases it.
     pub fn resolve(&self, notice: Notice<Span>) -> io::Result<Notice<Loan>> {
-        let is_lent = matches!(notice, Notice::Done { .. });
+        let is_lent = matches!(notice, Notice::Done { .. } | Notice::Feed(_));
         notice.try_map(|span| {
             let (region, lease) = (self.locate(span)?, self.lease.clone());
             let _segment = self.segments.get(&span.segment).cloned();

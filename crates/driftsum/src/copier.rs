@@ -8,9 +8,10 @@ use std::sync::{LazyLock, OnceLock};
 use std::thread;
 
 use driftsum_ipc::checksum::{self, Prefixes};
-use driftsum_ipc::{Stores, copy_part};
+use driftsum_ipc::{HUGE_PAGE_BYTES, Stores, copy_part};
 
 use crate::Region;
+use crate::staging::Exported;
 
 /// The least work for one copying thread. A thread takes about 50 µs to start, and copies this much in about 400 µs.
 const BYTES_PER_THREAD: usize = 4 << 20;
@@ -65,6 +66,42 @@ impl Copier {
         let parts = share_out(threads, &[bytes], |task| {
             let mut part = Prefixes::default();
             append(task.clone(), &mut part);
+            (part, task.len())
+        });
+        parts.for_each(|(part, len)| prefixes.append_part(&part, len));
+    }
+
+    /// Copies slices into fresh memory, one after the other, and appends the blocks that they make to `prefixes`.
+    ///
+    /// # Safety
+    /// `to` must be writable, as long as all the slices, and not in use.
+    pub unsafe fn gather(self, slices: &[&[u8]], to: &Exported, prefixes: &mut Prefixes) {
+        let (threads, all) = (self.threads_for(to.len), [0..to.len; 1]);
+        // A huge page spans two tasks, and is quickest to get before either has written to it.
+        share_out(threads, &all, |task| {
+            if task.start % HUGE_PAGE_BYTES == 0 {
+                to.prepare(task.start..to.len.min(task.start + HUGE_PAGE_BYTES));
+            }
+        })
+        .for_each(drop);
+        let add = |end: &mut usize, slice: &&[u8]| Some(std::mem::replace(end, *end + slice.len()));
+        let starts = Vec::from_iter(slices.iter().scan(0, add));
+        let parts = share_out(threads, &all, |task| {
+            let (room, mut part) = (to.region().part(task.clone()), Prefixes::default());
+            let first = starts.partition_point(|&start| start <= task.start) - 1;
+            for (slice, &start) in
+                slices[first..].iter().zip(&starts[first..]).take_while(|it| *it.1 < task.end)
+            {
+                let from =
+                    &slice[task.start.saturating_sub(start)..slice.len().min(task.end - start)];
+                let at = start.saturating_sub(task.start);
+                // SAFETY: our caller vouches for the room, and no two threads get the same task.
+                unsafe {
+                    room.as_ptr().add(at).copy_from_nonoverlapping(from.as_ptr(), from.len())
+                };
+            }
+            // SAFETY: as above. The task's bytes are still in the cache.
+            part.append(unsafe { room.as_slice() });
             (part, task.len())
         });
         parts.for_each(|(part, len)| prefixes.append_part(&part, len));

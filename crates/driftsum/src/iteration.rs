@@ -282,7 +282,7 @@ impl Iteration {
         }
         // The session forgets the final members with the block.
         self.missing();
-        self.change_state(update)?;
+        self.change_state(|| session.record(self.block_id).and_then(|()| update()))?;
         session.with_client(|client| client.updated(self.block_id));
         session.note_notice();
         Ok(true)

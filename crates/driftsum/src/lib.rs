@@ -17,7 +17,8 @@
 //! - [`Options`] holds the settings, and [`Communicator`] the collectives.
 //! - Every step gives a [`Report`] of who is in it, or an [`Error`] and leaves the caller's buffers as they were.
 //! - With [`Options::replica_size`], each [`Communicator::iteration`] is a transaction, and a rank that was dropped or
-//!   restarted takes the state of another: see [`Communicator::share_state`].
+//!   restarted takes the state of another: see [`Communicator::share_state`]. With [`Communicator::share_updates`] it
+//!   catches up while the others go on.
 //! - Bindings for other languages use [`RawCall`].
 
 mod agent_channel;
@@ -32,6 +33,7 @@ mod copier;
 mod element;
 mod error;
 mod exchanges;
+mod follow;
 mod fork;
 mod handle;
 mod heal;
@@ -42,6 +44,7 @@ mod lent_array;
 mod mistakes;
 mod options;
 mod pace;
+mod parcel;
 mod raw;
 mod report;
 mod reprieve;
@@ -58,6 +61,7 @@ pub use driftsum_protocol::client::ErrorKind;
 pub use driftsum_protocol::{Collective, DataType, Op, Origin, Rank, Splits, Step};
 pub use element::{Element, dtype_named};
 pub use error::{BoxError, Error, Result};
+pub use follow::Updates;
 pub use half::{bf16, f16};
 pub use handle::{Handle, Pending};
 pub use heal::Part;

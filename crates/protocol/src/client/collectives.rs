@@ -159,6 +159,14 @@ impl<D: Driver> Client<D> {
         if may_count && let Some(writer) = self.calls.writer_of(submission.intent.reads) {
             return self.wait_for_writer(now, &mut submission.wait, writer);
         }
+        if may_count && submission.made_in.is_some() {
+            self.come_to_barriers(submission.made_in);
+            if self.crosses_replicas(submission.group)
+                && let Progress::Needs(need) = self.poll_barriers(now, &mut submission.wait)?
+            {
+                return Ok(Progress::Needs(need));
+            }
+        }
         let (depth, incarnation) = (self.groups.depth(group), self.standing.incarnation());
         if depth < MAX_CALLS_IN_FLIGHT {
             return match *submission.incarnation.get_or_insert(incarnation) == incarnation {

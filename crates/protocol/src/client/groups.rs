@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use super::{CallId, Misfit};
 use crate::iteration::Attempt;
-use crate::{Group, GroupId, Step};
+use crate::{Group, GroupId, Rank, Step};
 
 /// Unused groups are kept until the job's ranks may have this many between them, so that messages which reuse their
 /// tags cost nothing extra. But no rank keeps fewer or more than these bounds.
@@ -108,6 +108,11 @@ impl Groups {
     pub fn introduce(&mut self, id: GroupId) -> Option<Group> {
         let (group, _) = self.made.get(&id)?;
         self.joined.insert(id).then(|| group.clone())
+    }
+
+    /// Nothing for the world.
+    pub fn ranks(&self, id: GroupId) -> Option<&[Rank]> {
+        self.made.get(&id).map(|(group, _)| &group.ranks[..])
     }
 
     /// A new agent knows of no group.

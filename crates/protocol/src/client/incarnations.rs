@@ -144,6 +144,7 @@ impl<D: Driver> Client<D> {
         self.standing.handle_connected(agent_pid);
         self.inquiries.handle_new_agent();
         self.groups.handle_new_agent();
+        self.following.handle_new_agent();
         while self.poll_request().is_some() {}
     }
 
@@ -168,6 +169,7 @@ impl<D: Driver> Client<D> {
             if self.standing.is_tied() {
                 self.request(Request::TiedToReplica);
             }
+            self.say_follows();
             self.begin_incarnation(founded, step);
         }
     }
@@ -206,6 +208,7 @@ impl<D: Driver> Client<D> {
         }
         self.standing.end_incarnation(next);
         self.saves.end_incarnation();
+        self.following.end_incarnation();
         for id in self.groups.end_incarnation() {
             self.calls.abandon(id, failure.clone());
         }

@@ -59,6 +59,11 @@ impl Blocks {
         self.open.as_ref().map(|block| block.attempt)
     }
 
+    /// The rank's own state has had this many commits.
+    pub fn reach(&mut self, count: Step) {
+        self.reached = count;
+    }
+
     /// The sequences of the open block's calls that have not succeeded.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
         self.open.iter().flat_map(|block| block.calls.keys()).map(|&(group, _)| group)
@@ -198,6 +203,13 @@ impl<D: Driver> Client<D> {
 
     fn try_to_enter(&mut self, now: Time, entering: &mut Entering) -> Poll<Option<Entered>> {
         let Entering { wait, give_up } = entering;
+        if let Some(need) = self.poll_hook() {
+            // A follower may take any time to catch up, as long as records keep coming.
+            if need == Need::Replay {
+                wait.deadline = wait.deadline.max(now.saturating_add(self.timeout));
+            }
+            return Ok(Progress::Needs(need));
+        }
         if let Some(state) = self.poll_save(now) {
             return Ok(Progress::Needs(Need::Save(state)));
         }
@@ -248,6 +260,7 @@ impl<D: Driver> Client<D> {
         self.saves.handle_progress();
         let (attempt, opened_in) = (entry.attempt, entry.to.epoch);
         self.blocks.open = Some(OpenBlock { attempt, opened_in, calls: BTreeMap::new() });
+        self.begin_barriers(attempt);
         let run = self.run().expect("a rank that runs has heard of its run");
         Entered { block_id: self.blocks.latest, entry, run, deadline }
     }
@@ -281,6 +294,7 @@ impl<D: Driver> Client<D> {
     pub fn keep_results(&mut self, block: BlockId) {
         if self.blocks.is_open(block) {
             self.participant.keep_results();
+            self.add_barrier();
         }
     }
 
@@ -354,7 +368,8 @@ impl<D: Driver> Client<D> {
 
     /// The attempt that a call belongs to if the program makes it now.
     pub(super) fn attempt_for_call(&self) -> Result<Option<Attempt>, Failure> {
-        match (self.blocks.attempt(), self.participant.stage(), self.saves.is_copying) {
+        let is_in_hook = self.saves.is_copying || self.following.is_in_hook();
+        match (self.blocks.attempt(), self.participant.stage(), is_in_hook) {
             (Some(_), Stage::Healing | Stage::Updating, _) | (.., true) => Err(Failure::misuse(
                 "save, load and update can't make calls, since other ranks may not be running them. \
                  Make the call in the iteration's body",
@@ -453,6 +468,7 @@ impl<D: Driver> Client<D> {
     /// Closes any open block, and makes the rank a new incarnation, which has to load the state before it takes part.
     pub fn resign(&mut self) {
         self.participant.resign();
+        self.following.resign();
         if let Some(block) = self.blocks.open.take() {
             self.blocks.reached = self.blocks.reached.min(block.attempt.number);
         }
@@ -498,12 +514,15 @@ impl<D: Driver> Client<D> {
     /// The calls whose results the program has given up still count, so the vote follows their answers too.
     fn poll_unwanted(&mut self, now: Time, block: BlockId, wait: &mut Wait) -> Poll<()> {
         let unanswered = self.calls.bindings().find(|it| it.made_in == self.blocks.attempt());
-        match unanswered.filter(|_| self.is_live(block)) {
-            Some(call) => self
-                .wait_on(now, wait, call.group)
-                .map_err(|failure| Failure { kind: ErrorKind::Aborted, ..failure }),
-            None => Ok(Progress::Ready(())),
-        }
+        let progress = match unanswered {
+            _ if !self.is_live(block) => Ok(Progress::Ready(())),
+            Some(call) => self.wait_on(now, wait, call.group),
+            None => {
+                self.come_to_barriers(self.blocks.attempt());
+                self.poll_barriers(now, wait)
+            }
+        };
+        progress.map_err(|failure| Failure { kind: ErrorKind::Aborted, ..failure })
     }
 
     fn vote(&mut self, now: Time, exit: &mut Exit) {

@@ -12,6 +12,8 @@
 //! | `groups` | each group's unanswered calls, and the number of its next |
 //! | `calls` | whether each call may write to the program's buffers, and what the program has been told |
 //! | `saves` | which copies of the state are due, or are being written |
+//! | `following` | which record or snapshot the program must make, or apply |
+//! | `barriers` | whether the rank's replica has come far enough for a call across replicas |
 //! | `overdue` | whether a wait that has run out goes on, for the sake of the state |
 //! | `array_loan` | one call's shared array, while the agent may store into it |
 //! | `peeks` | the questions of receives from any source |
@@ -20,9 +22,11 @@
 //! `collectives`, `iterations` and `incarnations` hold the waits, and no state.
 
 mod array_loan;
+mod barriers;
 mod calls;
 mod collectives;
 mod failure;
+mod following;
 mod groups;
 mod incarnations;
 mod inquiries;
@@ -40,10 +44,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 pub use self::array_loan::{ArrayLoan, Found, LentArray};
+use self::barriers::Barriers;
 pub use self::calls::{Binding, CallId, Chore};
 use self::calls::{Calls, Told};
 pub use self::collectives::{CallWait, Intent, Submission};
 pub use self::failure::{Cause, ErrorKind, Failure};
+use self::following::Following;
 use self::groups::Groups;
 pub use self::groups::{GroupToken, Reuse};
 use self::inquiries::{Inquiries, Verdict};
@@ -56,9 +62,9 @@ use self::peeks::Peeks;
 pub use self::saves::SavePlace;
 use self::saves::Saves;
 use self::standing::{Phase, Standing};
-use crate::iteration::Participant;
+use crate::iteration::{Participant, Stage};
 use crate::local::{Completed, Notice, Request, WAITING_EVERY};
-use crate::{Fault, GroupId, Holding, Incarnation, Settings, StateName, Step, Time};
+use crate::{Fault, GroupId, Holding, Incarnation, Item, Settings, StateName, Step, Time};
 
 /// How often a wait asks the agent whether it can still end.
 pub const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -71,6 +77,9 @@ pub trait Driver {
     type Output;
     /// The driver's record of a call, with its buffers.
     type Call: Clone;
+
+    /// The input, of no bytes, for a barrier that the client makes by itself: see [`Client::is_own_barrier`].
+    fn no_input(barrier: Binding) -> Self::Input;
 }
 
 /// What a poll of a wait gives.
@@ -104,6 +113,11 @@ pub enum Need {
     /// Copy the program's state, which is this one, even if there are chores. Write it in the background, and then call
     /// [`Client::handle_saved`].
     Save(StateName),
+    /// Seal the record of the last commit, or copy the whole state, even if there are chores. Either leads to this state. Then call
+    /// [`Client::handle_made`].
+    Make(Item, StateName),
+    /// Apply the record or the snapshot that [`Client::begin_replay`] gives, even if there are chores.
+    Replay,
 }
 
 /// One thread's wait for its agent.
@@ -138,6 +152,8 @@ pub struct Client<D: Driver> {
     participant: Participant,
     blocks: Blocks,
     saves: Saves,
+    following: Following<D::Output>,
+    barriers: Option<Barriers>,
     overdue: Overdue,
     peeks: Peeks,
     /// When the agent may next be told that the program is waiting.
@@ -167,6 +183,8 @@ impl<D: Driver> Client<D> {
             participant: Participant::new(holding),
             blocks: Blocks::default(),
             saves: Saves::default(),
+            following: Following::default(),
+            barriers: None,
             overdue: Overdue::default(),
             peeks: Peeks::default(),
             next_waiting: Time::ZERO,
@@ -184,6 +202,9 @@ impl<D: Driver> Client<D> {
                     self.calls.handle_partial(id, attempt, result, bytes);
                 }
             }
+            Notice::Done { group, step, outcome } if self.is_own_barrier(group) => {
+                self.handle_barrier(step, outcome.as_ref().err());
+            }
             Notice::Done { group, step, outcome } => {
                 self.handle_answer(now, group, step, outcome)?
             }
@@ -200,7 +221,8 @@ impl<D: Driver> Client<D> {
             Notice::Rejoined { step } if self.standing.is_rejoining() => {
                 self.begin_incarnation(None, step);
             }
-            Notice::Rejoined { .. } | Notice::Feed(_) => {}
+            Notice::Rejoined { .. } => {}
+            Notice::Feed(notice) => self.handle_feed(notice),
             Notice::NewRun { run, .. } => self.standing.handle_run(run),
             // Until the new incarnation has begun, these are about the old one.
             Notice::Iteration(_) | Notice::Save if self.standing.is_rejoining() => {}
@@ -210,7 +232,15 @@ impl<D: Driver> Client<D> {
             Notice::Passed(state) => self.saves.receipt = Some(state),
             Notice::List => self.saves.must_list = true,
             Notice::Peeked { ticket, groups } => self.peeks.handle_answer(ticket, groups),
-            Notice::Iteration(notice) => self.participant.handle_notice(notice),
+            Notice::Iteration(notice) => {
+                let was_deciding = self.participant.stage() == Stage::Deciding;
+                self.participant.handle_notice(notice);
+                if let (true, Stage::Updating, Some(entry)) =
+                    (was_deciding, self.participant.stage(), self.participant.entry())
+                {
+                    self.following.handle_commit(entry.from, entry.to);
+                }
+            }
             Notice::HostLeaves => self.saves.host_leaves = true,
             Notice::GiveUp => self.hurry_to_save(),
             Notice::Refused(fault) => self.handle_agent_lost(fault.into()),

@@ -42,11 +42,14 @@ impl<D: Driver> Client<D> {
             return self.park(id, failure, Told::Nothing);
         };
         self.calls.prolong(id, now + more);
-        let is_in_body = self.blocks.attempt().is_some() && !self.has_voted();
-        if is_in_body
-            && self.saves.is_overdue
-            && self.calls.binding(id).is_some_and(|it| it.made_in.is_some())
-        {
+        if self.calls.binding(id).is_some_and(|it| it.made_in.is_some()) {
+            self.give_up_if_overdue();
+        }
+    }
+
+    /// A wait in the open attempt has run out. A rank that must save leaves the attempt, since it saves as it enters.
+    pub(super) fn give_up_if_overdue(&mut self) {
+        if self.blocks.attempt().is_some() && !self.has_voted() && self.saves.is_overdue {
             self.give_up();
             self.overdue.is_out_of_time = true;
         }

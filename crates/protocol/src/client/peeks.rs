@@ -44,6 +44,7 @@ impl<D: Driver> Client<D> {
             if !self.participant.is_live(attempt) {
                 return Err(Fault::Aborted { iteration: attempt.number }.into());
             }
+            self.come_to_barriers(Some(attempt));
             groups.iter_mut().for_each(|it| *it = it.provisional());
         }
         if is_waiting {

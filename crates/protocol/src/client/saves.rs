@@ -242,7 +242,11 @@ impl<D: Driver> Client<D> {
 
     /// The state that the rank is able to save.
     pub(super) fn own_state(&self) -> Option<StateName> {
-        self.settings.checkpoints?;
+        self.settings.checkpoints.and(self.whole_state())
+    }
+
+    /// The state that the program's `save` would give.
+    pub(super) fn whole_state(&self) -> Option<StateName> {
         let may_be_loaded = !self.saves.saves_only_on_entry;
         let state = self.participant.holding().state;
         state.filter(|&it| Some(it) == self.saves.updated_to || may_be_loaded && it.count > 0)

@@ -1,6 +1,7 @@
 //! The client's rules, on a fake clock, with the test in the agent's place.
 
 mod calls;
+mod following;
 mod incarnations;
 mod iterations;
 mod unclaimed;
@@ -31,14 +32,20 @@ impl Driver for Rank {
     type Input = ();
     type Output = ();
     type Call = Binding;
+
+    fn no_input(_: Binding) {}
 }
 
 impl Rank {
     /// A founder, whose job runs.
     fn new(replica_size: Option<u32>) -> Rank {
+        Rank::with(replica_size, 1)
+    }
+
+    fn with(replica_size: Option<u32>, max_missing: u32) -> Rank {
         let settings = Settings {
             world_size: 4,
-            max_missing: 1,
+            max_missing,
             patience: PATIENCE,
             silence: None,
             max_slowdown: None,

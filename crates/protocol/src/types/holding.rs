@@ -93,6 +93,12 @@ impl Holding {
         self.state = Some(from);
     }
 
+    /// The rank has applied a record, or loaded a snapshot, that leads to this state.
+    pub fn replay(&mut self, to: StateName) {
+        self.state = Some(to);
+        self.known = self.known.newer(Head { generation: to.generation, state: Some(to) });
+    }
+
     /// The rank has voted for that attempt, so it has the state that the attempt began from.
     pub fn vote(&mut self, from: StateName, to: StateName) {
         (self.state, self.vote) = (Some(from), Some(to));

@@ -1,13 +1,13 @@
 //! Drives the rank's [`Client`](driftsum_protocol::client::Client), as the library's session does.
 
-use driftsum_protocol::Time;
 use driftsum_protocol::client::{
     Binding, Cause, Chore, Driver, ErrorKind, Failure, Need, Progress,
 };
 use driftsum_protocol::local::Request;
+use driftsum_protocol::{Collective, DataType, Incarnation, Signature, Time};
 
 use super::{Activity, Effect, Process, RankEvent};
-use crate::memory::Simulated;
+use crate::memory::{Call, Simulated, State, StepName};
 use crate::program::Program;
 use crate::trace::mark;
 use crate::world::DiskWork;
@@ -16,6 +16,14 @@ impl<M: Simulated> Driver for Process<M> {
     type Input = M::Input;
     type Output = M::Buffer;
     type Call = Binding;
+
+    fn no_input(Binding { step: index, iteration, made_in, .. }: Binding) -> M::Input {
+        let step =
+            StepName { run: 0, iteration, epoch: made_in.map(|it| it.epoch), group: 0, index };
+        let signature = Signature::new(Collective::Barrier, DataType::U8, 0);
+        let (incarnation, state) = (Incarnation(0), State::DAMAGED);
+        M::input(Call { rank: 0, incarnation, step, signature, round: iteration, state }, 0)
+    }
 }
 
 impl<M: Simulated> Process<M> {
@@ -83,6 +91,7 @@ impl<M: Simulated> Process<M> {
             Need::Agent(_) => self.reconnect(),
             Need::Confirmation => unreachable!("a run is confirmed as soon as it admits the rank"),
             Need::Save(name) => self.effects.push(Effect::Disk(DiskWork::Write(name, self.state))),
+            Need::Make(..) | Need::Replay => unreachable!("no simulated rank gives hooks"),
             Need::Warning(_) => mark("a vote times out".into()),
         }
         true

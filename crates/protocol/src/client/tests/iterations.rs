@@ -4,7 +4,7 @@ use crate::client::{BlockId, Exit};
 use crate::iteration::{self, Attempt, Entry};
 
 impl Rank {
-    fn enter(&mut self, epoch: u32) -> BlockId {
+    pub(super) fn enter(&mut self, epoch: u32) -> BlockId {
         let mut entering = self.client.begin_entering(self.now, None).unwrap();
         assert!(is_asleep(&self.client.poll_entering(self.now, &mut entering)));
         let (attempt, from) = (Attempt { epoch, number: 0 }, StateName::default());
@@ -18,14 +18,14 @@ impl Rank {
             .block_id
     }
 
-    fn vote(&mut self, epoch: u32) -> Exit {
+    pub(super) fn vote(&mut self, epoch: u32) -> Exit {
         let block = self.enter(epoch);
         let mut exit = self.client.begin_vote(self.now, block).unwrap();
         assert!(is_asleep(&self.leave(Duration::ZERO, &mut exit)) && self.client.has_voted());
         exit
     }
 
-    fn leave(&mut self, limit: Duration, exit: &mut Exit) -> Poll<bool> {
+    pub(super) fn leave(&mut self, limit: Duration, exit: &mut Exit) -> Poll<bool> {
         self.run(limit, |client, now| client.poll_exit(now, exit))
     }
 
