@@ -11,6 +11,7 @@
 //! | `node` | no protocol state: it routes each input to its machine, and each machine's events to the others |
 //! | `stragglers` | how long each step has waited, for whom, and which local ranks to drop |
 //! | `ranks` | this host's ranks, their unanswered calls, and the notices that they are owed |
+//! | `feed` | the records and snapshots that are kept for followers, and those that are being fetched |
 //! | `collective` | the steps under way: plans, partial sums, rebalancing, and commit |
 //! | [`health`] | what an operator is told |
 //! | [`record`] | where each training step's time went |
@@ -26,6 +27,7 @@
 
 pub mod client;
 mod collective;
+mod feed;
 pub mod health;
 pub mod iteration;
 pub mod local;

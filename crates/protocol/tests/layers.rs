@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 15] = [
+const LAYERS: [&str; 16] = [
     "types",
     "tuning",
     "view",
@@ -15,6 +15,7 @@ const LAYERS: [&str; 15] = [
     "record",
     "health",
     "collective",
+    "feed",
     "ranks",
     "stragglers",
     "node",

@@ -27,6 +27,8 @@ pub struct Budget {
     /// Windows up to this total were found to fit, at this time.
     checked: Option<(u64, Instant)>,
     spare: Option<Spare>,
+    /// What may be kept for followers, and when that was worked out.
+    backlog: Option<(u64, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +77,17 @@ impl Budget {
         });
         self.spare.insert(spare).bytes
     }
+
+    /// See [`driftsum_protocol::Memory::backlog_bytes`]. It too is only for speed, and so gets the same share of what would be
+    /// free without it.
+    pub fn backlog_bytes(&mut self, kept: u64, left: impl FnOnce() -> u64) -> u64 {
+        self.backlog.take_if(|(_, at)| at.elapsed() >= LIMIT_LASTS);
+        let ask = || {
+            let free = left().saturating_add(kept).saturating_sub(MARGIN_BYTES + self.window_bytes);
+            (free / MOST_SHARE, Instant::now())
+        };
+        self.backlog.get_or_insert_with(ask).0
+    }
 }
 
 #[cfg(test)]
@@ -99,6 +112,15 @@ mod tests {
         let mut budget = Budget::default();
         assert_eq!(budget.spare_bytes(20 * MIB, 20 * MIB, || 4000 * MIB), SPARE_BYTES);
         assert!(budget.spare_bytes(40 * MIB, 40 * MIB, || MARGIN_BYTES) < 40 * MIB);
+    }
+
+    #[test]
+    fn followers_get_a_quarter_of_what_would_be_free_without_their_backlog() {
+        let backlog_mib = |kept_mib, free_mib| {
+            Budget::default().backlog_bytes(kept_mib * MIB, || MARGIN_BYTES + free_mib * MIB) / MIB
+        };
+        assert_eq!([backlog_mib(0, 4000), backlog_mib(1000, 3000)], [1000, 1000]);
+        assert_eq!(backlog_mib(1000, 0), 250);
     }
 
     #[test]

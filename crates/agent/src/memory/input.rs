@@ -116,6 +116,11 @@ impl Input {
         self
     }
 
+    /// The rank's name for the bytes.
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
     /// How many bytes it has.
     pub fn size(&self) -> u64 {
         self.span.len

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use driftsum_ipc::checksum::Prefixes;
 use driftsum_ipc::{
     MAX_SEGMENTS, Manifest, Receiver, Segment, SegmentId, Sender, Silence, Span, ToAgent, ToRank,
     headroom, split,
 };
-use driftsum_protocol::local::{Completed, Notice, Request};
+use driftsum_protocol::local::{Completed, FeedRequest, Notice, Request};
 use driftsum_protocol::{GroupId, Step};
 use rustix::fs::{SealFlags, fcntl_add_seals};
 
@@ -34,6 +34,9 @@ pub struct RankConnection {
     /// It is about the next request.
     manifest: Manifest,
     unanswered: BTreeMap<(GroupId, Step), Unanswered>,
+    /// The bytes of each offer that the rank has not been given back. The node, and each frame that is made of them, holds
+    /// their checks.
+    offered: Vec<(Span, Weak<InputChecks>)>,
     /// Output: the last [`ToAgent::Partials`].
     pub wants_partials: bool,
     /// Output: the largest [`ToAgent::Expect`] since the caller last took this.
@@ -78,6 +81,7 @@ impl RankConnection {
             lease,
             manifest: Manifest::default(),
             unanswered: BTreeMap::new(),
+            offered: Vec::new(),
             wants_partials,
             expected_bytes: None,
             silence: Silence::Crash,
@@ -109,7 +113,13 @@ impl RankConnection {
                     self.expected_bytes = self.expected_bytes.max(Some(bytes))
                 }
                 ToAgent::IfSilent(silence) => self.silence = silence,
-                ToAgent::Manifest(manifest) => self.manifest = manifest,
+                ToAgent::Manifest(mut manifest) => {
+                    if !self.manifest.prefixes.is_empty() {
+                        self.manifest.prefixes.append(&mut manifest.prefixes);
+                        manifest.prefixes = std::mem::take(&mut self.manifest.prefixes);
+                    }
+                    self.manifest = manifest;
+                }
                 ToAgent::BadResult => corruption::stop(Damage::Result),
                 ToAgent::Request(request) => {
                     if let Request::Call { input, .. } = &request
@@ -150,6 +160,10 @@ impl RankConnection {
                 ((group, step), filled)
             }
             Request::Filled { group, step, filled } => ((group, step), filled),
+            Request::Feed(FeedRequest::Offer { bytes: Some(ref input), .. }) => {
+                self.offered.push((input.span(), Arc::downgrade(&input.checks)));
+                return give_prefixes(&input.checks, (&prefixes, false), input.size());
+            }
             Request::Rejoin { .. } => {
                 self.unanswered.clear();
                 return Ok(());
@@ -158,9 +172,14 @@ impl RankConnection {
         };
         // A call may fail while the rank is still filling it.
         let Some(call) = self.unanswered.get(&call) else { return Ok(()) };
-        let blocks = filled.min(call.input_bytes).div_ceil(Prefixes::BLOCK_BYTES as u64);
-        let fits = call.checks.append(&prefixes, is_programs_array) as u64 == blocks;
-        fits.then_some(()).ok_or_else(|| invalid("an input's checksums don't fit its bytes"))
+        give_prefixes(&call.checks, (&prefixes, is_programs_array), filled.min(call.input_bytes))
+    }
+
+    /// Tells the rank of the offers that the agent is done with.
+    pub fn return_offers(&mut self) {
+        for (span, _) in self.offered.extract_if(.., |(_, checks)| checks.strong_count() == 0) {
+            self.sender.push(&ToRank::Returned(span));
+        }
     }
 
     /// The size of each call that has yet to be answered: the larger of its input and its output.
@@ -260,6 +279,17 @@ impl RankConnection {
             self.loans.remove(&span);
         }
     }
+}
+
+/// Appends to an input's checksums, which must then cover just the bytes that are `filled`.
+fn give_prefixes(
+    checks: &InputChecks,
+    (prefixes, is_programs_array): (&[u32], bool),
+    filled: u64,
+) -> io::Result<()> {
+    let blocks = filled.div_ceil(Prefixes::BLOCK_BYTES as u64);
+    let fits = checks.append(prefixes, is_programs_array) as u64 == blocks;
+    fits.then_some(()).ok_or_else(|| invalid("an input's checksums don't fit its bytes"))
 }
 
 /// Replaces the span in a request by the input that `find` returns for it.

@@ -89,6 +89,11 @@ pub trait Memory {
         SPARE_BYTES
     }
 
+    /// How much the records and snapshots that are kept for followers may take. They take `kept_bytes` at present.
+    fn backlog_bytes(&mut self, _kept_bytes: u64) -> u64 {
+        u64::MAX
+    }
+
     /// How much memory a value takes while it waits.
     fn held_bytes(&self, value: &Self::Value) -> u64 {
         self.value_bytes(value)

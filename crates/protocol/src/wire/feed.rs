@@ -1,8 +1,11 @@
-//! How a follower's host fetches a record or a snapshot. Each question stands alone, so a keeper remembers no follower.
+//! How a follower's host fetches a record or a snapshot. Each question stands alone, and may be repeated.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Item, Label, Rank, StateName};
+
+/// The most that one question is answered with.
+pub(crate) const MAX_FETCH_BYTES: u32 = 16 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -22,14 +25,14 @@ pub(crate) enum Body {
     Answer(Answer),
 }
 
-/// Asks for one piece.
+/// Asks for some bytes, which the keeper cuts into pieces that suit its NICs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fetch {
     pub item: Item,
     /// The state that the item must lead to, once the follower has some of it.
     pub to: Option<StateName>,
     pub offset: u64,
-    /// The piece is shorter only if the item ends there.
+    /// Fewer come only if the item ends there.
     pub bytes: u32,
 }
 
