@@ -336,7 +336,6 @@ impl<M: Memory> Feed<M> {
 }
 
 // Pulling.
-#[allow(dead_code, reason = "the gate does not ask for records yet")]
 impl<M: Memory> Feed<M> {
     /// This rank is behind, and has this state or will have once it has applied what was [taken](Feed::take). It may be said
     /// any number of times.

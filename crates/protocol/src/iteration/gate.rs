@@ -3,7 +3,7 @@
 
 use super::{Entry, Notice, Request};
 use crate::view::View;
-use crate::{Epoch, Fault, Holding, Rank, StateName, Step};
+use crate::{Epoch, Fault, Holding, Item, Label, Rank, StateName, Step};
 
 /// What a rank's request leaves for the rest of the agent to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +37,8 @@ pub struct Gate {
     barred: Option<Epoch>,
     holding: Holding,
     ties: Ties,
+    /// It has been sent a record or a snapshot, and has yet to say that it has applied that.
+    is_replaying: bool,
 }
 
 /// What ties a rank to the members of its open attempt.
@@ -228,6 +230,38 @@ impl Gate {
         if committed { Notice::Committed } else { Notice::Aborted }
     }
 
+    /// Whether the rank waits to enter, and has applied all that it was sent.
+    pub fn can_replay(&self) -> bool {
+        self.is_waiting() && !self.is_replaying
+    }
+
+    /// Whether the rank may apply this. If so, that is from now on due, like an `update`.
+    ///
+    /// A count would not identify a record's state, since the job may have gone back. And a snapshot must not take back a rank
+    /// that a view has marked current.
+    pub fn replay(&mut self, label: &Label) -> bool {
+        assert!(self.can_replay(), "a state changes only between iterations, one item at a time");
+        let own = self.holding.state;
+        self.is_replaying = match label.item {
+            Item::RecordAfter(from) => own == Some(from),
+            Item::Snapshot => own.is_none_or(|own| own.age() <= label.to.age()),
+        };
+        if self.is_replaying {
+            self.holding.replay(label.to);
+        }
+        self.is_replaying
+    }
+
+    /// The rank has applied what it was sent.
+    pub fn handle_replayed(&mut self) {
+        self.is_replaying = false;
+    }
+
+    /// Keeps the rank from entering in this view. Returns whether that is news.
+    pub fn bar(&mut self, epoch: Epoch) -> bool {
+        self.barred.replace(epoch) != Some(epoch)
+    }
+
     /// Tells a waiting rank that it will never enter.
     pub fn deny(&mut self, fault: Fault) -> Option<Notice> {
         self.is_waiting().then(|| {
@@ -245,11 +279,14 @@ impl Gate {
         }
         let number =
             next.filter(|_| replicas.takes_part(rank) && self.barred != Some(view.epoch))?;
+        let (from, to) = (view.state_after(number), view.state_after(number + 1));
+        if self.is_replaying || replicas.catches_up(rank) && self.holding.state != Some(from) {
+            return None;
+        }
         let attempt = view.attempt(number);
         // The view says who lacks the state only until its first commit, after which every present rank has it.
         let heal = replicas.heal(attempt, rank).filter(|_| number == view.commits());
         let reads_file = number == view.commits() && replicas.reader(attempt, rank) == Some(rank);
-        let (from, to) = (view.state_after(number), view.state_after(number + 1));
         self.position = Position::Inside(from, to);
         self.holding.enter(from, to);
         let missing = replicas.missing();
@@ -260,6 +297,40 @@ impl Gate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn waiting_with(state: StateName) -> Gate {
+        let mut gate = Gate::new(Holding { state: Some(state), ..Holding::default() });
+        gate.handle_request(Request::Enter);
+        gate
+    }
+
+    fn label(item: Item, to: StateName) -> Label {
+        Label { item, to, crc: 0, sums: Default::default() }
+    }
+
+    /// After the job has gone back, two states may have one count.
+    #[test]
+    fn a_record_is_applied_only_to_the_state_that_it_names() {
+        let state = |epoch, count| StateName { epoch, count, ..StateName::default() };
+        let mut gate = waiting_with(state(3, 4));
+        for from in [state(5, 4), state(3, 5), state(3, 3)] {
+            let is_applied = gate.replay(&label(Item::RecordAfter(from), state(5, from.count + 1)));
+            assert!(!is_applied, "\nbroken: a record is applied to another state\n");
+        }
+        assert!(gate.replay(&label(Item::RecordAfter(state(3, 4)), state(5, 5))));
+        assert_eq!(gate.holding().state, Some(state(5, 5)));
+    }
+
+    #[test]
+    fn a_snapshot_takes_no_rank_back() {
+        let state = |generation, count| StateName { generation, count, ..StateName::default() };
+        let mut gate = waiting_with(state(2, 4));
+        for older in [state(2, 3), state(1, 9)] {
+            let is_loaded = gate.replay(&label(Item::Snapshot, older));
+            assert!(!is_loaded, "\nbroken: a snapshot takes a rank back\n");
+        }
+        assert!(gate.replay(&label(Item::Snapshot, state(3, 1))));
+    }
 
     /// The abort may come too late for the view change. The rank would then begin anew what others are halfway through.
     #[test]

@@ -17,6 +17,10 @@ pub(super) struct Locals {
     pub loading: BTreeSet<Rank>,
     /// Ranks that ask to be members.
     pub applied: BTreeSet<Rank>,
+    /// Those of them that will catch up by themselves.
+    pub following: BTreeSet<Rank>,
+    /// Members that can't catch up after all. They are dropped whatever that costs.
+    pub stepping_out: BTreeSet<Rank>,
     /// Ranks that left on purpose, and that no step has needed since.
     pub closed: BTreeSet<Rank>,
     /// Those that a step has needed, but that other steps have calls of, with the groups of those steps.
@@ -39,6 +43,8 @@ impl Locals {
         self.closing.remove(&rank);
         self.loading.remove(&rank);
         self.applied.remove(&rank);
+        self.following.remove(&rank);
+        self.stepping_out.remove(&rank);
         self.closed.remove(&rank);
         self.parting.remove(&rank);
         self.finished.remove(&rank);
@@ -56,6 +62,7 @@ impl Locals {
 
     pub fn installed(&mut self, view: &View) {
         self.late.clear();
+        self.stepping_out.clear();
         self.borders.clear();
         (self.abort, self.redo, self.sweep) = (None, false, false);
         let member =
@@ -73,6 +80,7 @@ impl Locals {
                 (voters.view.members[rank as usize], self.incarnations.get(&rank));
             if member.as_ref() == incarnation {
                 requests.late.extend(self.late.iter().filter(|&&late| late == rank));
+                requests.drops.extend(self.stepping_out.get(&rank));
                 continue;
             }
             if let Some(groups) = self.parting.get(&rank).filter(|_| member.is_some()) {
@@ -86,6 +94,8 @@ impl Locals {
                 .admits
                 .extend(incarnation.filter(|_| self.applied.contains(&rank)).map(|&l| (rank, l)));
         }
+        let admitted = requests.admits.keys().copied();
+        requests.following = admitted.filter(|rank| self.following.contains(rank)).collect();
         // Late ranks that can't be dropped are no reason for a view change.
         let missing = || {
             let mut missing = voters.missing_without(&Bits::default());

@@ -19,7 +19,10 @@ impl<M: Memory> Node<M> {
                 let in_calls = self.recorder.time_in_calls(now, rank);
                 self.feed.handle_offer(&mut self.memory, rank, (item, to, crc), bytes, in_calls);
             }
-            FeedRequest::Replayed(_) => {}
+            FeedRequest::Replayed(_) => {
+                self.ranks.handle_replayed(rank);
+                self.admit(now, rank);
+            }
         }
     }
 

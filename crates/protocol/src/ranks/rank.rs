@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::following::Following;
 use super::saving::Saving;
 use crate::collective::Call;
 use crate::iteration::Gate;
@@ -70,6 +71,9 @@ pub(crate) struct LocalRank<I> {
     /// When it last sent [`crate::local::Request::WaitingElsewhere`].
     pub waited_elsewhere: Option<Time>,
     pub back_off: RejoinBackOff,
+    /// Its program can replay records, and its job can go on without it.
+    pub follows: bool,
+    pub following: Following,
     pub saving: Saving,
     /// Since when its program has been saving a checkpoint of its own.
     pub writing_since: Option<Time>,
@@ -106,6 +110,8 @@ impl<I> LocalRank<I> {
             is_loading: false,
             waited_elsewhere: None,
             back_off: RejoinBackOff::default(),
+            follows: false,
+            following: Following::default(),
             saving: Saving::default(),
             writing_since: None,
             free_since: now,

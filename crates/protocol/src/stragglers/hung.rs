@@ -54,7 +54,8 @@ impl StragglerDetector {
         let told = job.membership.finished_without(rank);
         let late = self.late_since.get(&rank).copied().filter(|&since| local.heard <= since);
         if !local.is_member {
-            return late.or(local.dropped_at).filter(|_| !local.is_waiting()).or(told);
+            let dropped = late.or(local.dropped_at).filter(|_| !local.is_waiting());
+            return dropped.or(local.following.replaying_since).or(told);
         }
         let held_up = self.waits.iter().filter(|&(&group, wait)| {
             let members = job.collectives.active_view(group).map_or(&[][..], |it| &it.local);
