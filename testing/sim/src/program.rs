@@ -79,6 +79,16 @@ pub struct Training {
     pub keeps_first_result: bool,
     /// Only a job with checkpoints uses it.
     pub disk: DiskTraits,
+    /// Set if ranks can follow.
+    pub hooks: Option<Hooks>,
+}
+
+/// How a program records its iterations for followers.
+#[derive(Clone, Copy, Debug)]
+pub struct Hooks {
+    pub record_bytes: u64,
+    /// The percentage of records and snapshots that a rank can't make.
+    pub failures: u64,
 }
 
 /// What every rank runs.
@@ -146,6 +156,11 @@ impl Program {
     pub fn spans_shard(&self, group: usize, rank: Rank, replica_size: u32) -> bool {
         let world = rank % replica_size..self.groups[0].ranks.len() as Rank;
         world.step_by(replica_size as usize).all(|it| self.groups[group].index_of(it).is_some())
+    }
+
+    /// Whether its ranks can follow.
+    pub fn has_hooks(&self) -> bool {
+        self.training.iter().any(|it| it.hooks.is_some())
     }
 
     /// See [`Training::reads_members`].

@@ -141,6 +141,15 @@ impl History {
         Ok(folds)
     }
 
+    /// A follower has come to a state that some run has committed, bit for bit.
+    pub fn replayed(&self, rank: Rank, name: StateName, state: State) -> Verdict {
+        let folds = self.records.iter().map(|it| &it.iterations).rfind(|it| it.has(name));
+        let fold = folds.map(|it| it.folds(name.count)).map(|it| it[rank as usize % it.len()]);
+        require(fold == Some(state), Rule::State, || {
+            format!("rank {rank}'s replay has not led to {name:?}, or that was never committed")
+        })
+    }
+
     /// To be called whenever a run may have committed.
     pub fn check_commits(&mut self, run: u64) -> Verdict {
         match self.record(run).iterations.last_vote() {

@@ -194,7 +194,8 @@ impl Iterations {
             Milestone::Updated(attempt, state) => {
                 return self.check_state(rank, attempt.number + 1, state);
             }
-            Milestone::Asked | Milestone::Forgot | Milestone::Denied(_) => {}
+            Milestone::Asked | Milestone::Replayed(..) | Milestone::Forgot => {}
+            Milestone::Denied(_) | Milestone::AtBarrier(..) | Milestone::PastBarrier(..) => {}
         }
         Ok(())
     }
@@ -217,6 +218,10 @@ impl Iterations {
             let Some(process) = process.filter(|it| !it.is_disconnected()) else { continue };
             // A host may pause as it forms a run, and install that long after the others have gone on to the next.
             if process.holding().known.generation > view.origin.generation {
+                continue;
+            }
+            // What that gives is checked as it ends.
+            if process.due() == Some(view.state) {
                 continue;
             }
             let is_yet_to_update = process.has_voted() && process.round + 1 == cut;

@@ -98,6 +98,7 @@ fn program(rng: &mut Rng, cluster: &Cluster, size: u32) -> Program {
         reads_members: most_bytes.is_multiple_of(3),
         keeps_first_result: most_bytes.is_multiple_of(2),
         disk: Default::default(),
+        hooks: None,
     });
     let rest = draw::program(rng, cluster);
     let copy_chunk_bytes = rest.copy_chunk_bytes.max(most_bytes / 8);

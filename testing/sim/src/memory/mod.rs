@@ -78,6 +78,11 @@ impl State {
     pub fn update(self, results: &[u64]) -> State {
         State(digest((self, results)))
     }
+
+    /// The difference between two states, or a state with such a difference applied.
+    pub fn xor(self, other: State) -> State {
+        State(self.0 ^ other.0)
+    }
 }
 
 /// What a host has for frames that wait, in place of the usual amounts.
@@ -122,6 +127,11 @@ pub trait Simulated: Memory + Default {
 
     /// The state that a broadcast has brought.
     fn state_in(result: &Self::Buffer) -> State;
+
+    /// What a record or a snapshot holds, if all its bytes are of one item and in their places.
+    fn state_in_item(item: &Self::Buffer) -> State {
+        Self::state_in(item)
+    }
 
     /// Says what the ranks contribute, which decides how far compression shrinks each value.
     fn set_data(&mut self, _data: Data) {}

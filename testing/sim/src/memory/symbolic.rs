@@ -198,6 +198,10 @@ impl Memory for Symbolic {
         self.budget.map_or(SPARE_BYTES, |it| it.spare_bytes)
     }
 
+    fn backlog_bytes(&mut self, _kept_bytes: u64) -> u64 {
+        self.budget.map_or(SPARE_BYTES, |it| it.spare_bytes)
+    }
+
     fn input_bytes(&self, input: &Rc<Input>) -> u64 {
         input.bytes
     }
@@ -308,6 +312,16 @@ impl Simulated for Symbolic {
         match &result.terms()[..] {
             [term] if let Formula::Input(call) = term.formula => call.state,
             _ => State::DAMAGED,
+        }
+    }
+
+    fn state_in_item(item: &Rc<Buffer>) -> State {
+        let is_in_place = item.pieces.borrow().iter().all(|(&at, piece)| at == piece.source);
+        let is_whole =
+            |term: &Rc<Term>| term.origins().iter().all(|it| it.signature.count == item.bytes);
+        match is_in_place && item.terms().iter().all(is_whole) {
+            true => Self::state_in(item),
+            false => State::DAMAGED,
         }
     }
 

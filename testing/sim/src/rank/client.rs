@@ -35,8 +35,12 @@ impl<M: Simulated> Process<M> {
 
     pub(super) fn pass_on_requests(&mut self) {
         while let Some(request) = self.client.poll_request() {
-            if let Request::Iteration(request) = &request {
-                self.note_request(request);
+            match &request {
+                Request::Iteration(request) => self.note_request(request),
+                &Request::Call { group, .. } if self.client.is_own_barrier(group) => {
+                    self.come_to_barrier()
+                }
+                _ => {}
             }
             self.send(request);
         }
@@ -91,7 +95,7 @@ impl<M: Simulated> Process<M> {
             Need::Agent(_) => self.reconnect(),
             Need::Confirmation => unreachable!("a run is confirmed as soon as it admits the rank"),
             Need::Save(name) => self.effects.push(Effect::Disk(DiskWork::Write(name, self.state))),
-            Need::Make(..) | Need::Replay => unreachable!("no simulated rank gives hooks"),
+            Need::Make(..) | Need::Replay => unreachable!("hooks run only while a rank enters"),
             Need::Warning(_) => mark("a vote times out".into()),
         }
         true
@@ -142,6 +146,7 @@ impl<M: Simulated> Process<M> {
         tracing::debug!("loses its agent");
         self.client.handle_agent_lost(Failure::new(ErrorKind::AgentLost, "the agent has died"));
         self.calls.forget();
+        self.due = self.replay.map(|(label, _)| label.to);
         if matches!(self.activity, Activity::Starting | Activity::Rejoining | Activity::Denied) {
             self.reconnect();
         }

@@ -3,17 +3,21 @@
 mod arrays;
 mod calls;
 mod client;
+mod following;
 mod notices;
 mod training;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use driftsum_protocol::client::{BlockId, CallWait, Client, Entering, Exit, Progress, Wait};
+use driftsum_protocol::client::{
+    BlockId, CallWait, Client, Entering, Exit, Progress, Submission, Wait,
+};
 use driftsum_protocol::iteration::Attempt;
 use driftsum_protocol::local::{Notice, Request};
 use driftsum_protocol::{
-    GroupId, Holding, Incarnation, Listing, Rank, Signature, StateName, Step, Time,
+    GroupId, Holding, Incarnation, Label, Listing, Rank, Signature, StateName, Step, Time,
 };
 use driftsum_simnet::Rng;
 
@@ -80,6 +84,8 @@ enum Activity {
     /// It is computing for longer than usual, because of an injected fault.
     Late,
     Updating,
+    /// It applies a record or a snapshot, as it enters.
+    Replaying,
     /// It has been told that there will be no more iterations.
     Denied,
 }
@@ -98,7 +104,7 @@ pub struct Copy {
     pub state: State,
     /// The name of the state, once the process has founded a run with it, loaded it or updated to it.
     pub name: Option<StateName>,
-    /// The outcome of an attempt that it has voted for, and could still apply.
+    /// The outcome of an attempt that it has voted for, and could still apply. Or that of a replay which is due.
     pub vote: Option<StateName>,
 }
 
@@ -112,12 +118,21 @@ pub struct Process<M: Simulated> {
     name: Option<StateName>,
     /// What it has read from a file in this attempt, and has yet to load.
     file: Option<State>,
+    /// Its state before its last `update`.
+    recorded_from: State,
+    /// What it is replaying, and what that holds.
+    replay: Option<(Label, State)>,
+    /// See [`Process::due`].
+    due: Option<StateName>,
+    /// The barriers of this attempt that have no answer yet.
+    barriers: Range<Step>,
     activity: Activity,
     client: Client<Process<M>>,
     /// The waits that the program is in. Its vote's goes on while it waits for a new agent.
     start: Option<Wait>,
     entering: Option<Entering>,
     call_wait: Option<CallWait>,
+    submission: Option<(StepName, Submission)>,
     /// Its agent has told it to give up what it waits for, and save.
     was_hurried: bool,
     exit: Option<Exit>,
@@ -167,11 +182,16 @@ impl<M: Simulated> Process<M> {
             start: None,
             entering: None,
             call_wait: None,
+            submission: None,
             was_hurried: false,
             exit: None,
             block: BlockId::default(),
             name: None,
             file: None,
+            recorded_from: State::DAMAGED,
+            replay: None,
+            due: None,
+            barriers: 0..0,
             attempt: None,
             aim: Default::default(),
             is_launched,
@@ -198,7 +218,8 @@ impl<M: Simulated> Process<M> {
     }
 
     pub fn copy(&self) -> Copy {
-        Copy { state: self.state, name: self.name, vote: self.has_voted().then_some(self.aim.1) }
+        let vote = self.has_voted().then_some(self.aim.1).or(self.due);
+        Copy { state: self.state, name: self.name, vote }
     }
 
     /// What it tells a new agent.
@@ -359,6 +380,7 @@ impl<M: Simulated> Process<M> {
             Activity::CopyingOut(part) => self.activity = Activity::Calling(part),
             Activity::Loading => self.load(now, program),
             Activity::Updating => self.update(now, program),
+            Activity::Replaying => self.end_replay(now, program),
             activity => unreachable!("no alarm is set while {activity:?}"),
         }
     }
@@ -411,7 +433,9 @@ impl<M: Simulated> Process<M> {
         let Some((step, signature)) = self.to_call.pop_front() else {
             return self.await_call(now, program);
         };
-        if part == Part::Body && program.reads_members_before(self.rank, step) {
+        let waiting = self.submission.take().filter(|it| it.0 == step).map(|it| it.1);
+        if waiting.is_none() && part == Part::Body && program.reads_members_before(self.rank, step)
+        {
             self.read_members();
         }
         let group = &program.groups[step.group];
@@ -419,12 +443,25 @@ impl<M: Simulated> Process<M> {
         let is_own = part != Part::Healing && step.group != 0;
         let held = is_own.then(|| self.client.hold_group(group.clone()));
         let id = held.as_ref().map_or_else(|| group.id(), |(id, _)| *id);
-        let bound = self.client.begin_submission(now, id, step.attempt()).and_then(|mut it| {
-            let room = self.client.poll_room(now, &mut it)?;
-            assert!(matches!(room, Progress::Ready(_)), "no program has that many calls in flight");
-            self.client.bind(it, |binding| binding)
-        });
-        let Ok(binding) = bound else { return true };
+        let begun =
+            waiting.map_or_else(|| self.client.begin_submission(now, id, step.attempt()), Ok);
+        let Ok(mut submission) = begun else { return true };
+        match self.client.poll_room(now, &mut submission) {
+            Ok(Progress::Ready(_)) => {}
+            // The client waits for the rank's replica, before a call across replicas.
+            Ok(Progress::Needs(need)) => {
+                assert!(program.has_hooks(), "no program has that many calls in flight");
+                self.to_call.push_front((step, signature));
+                self.submission = Some((step, submission));
+                return self.meet(need);
+            }
+            Err(failure) if failure.is_timeout() => {
+                self.to_call.push_front((step, signature));
+                return true;
+            }
+            Err(_) => return true,
+        }
+        let Ok(binding) = self.client.bind(submission, |binding| binding) else { return true };
         let lends = program.lends_array(self.rank, step, &signature);
         let Process { rank, incarnation, round, state, .. } = *self;
         let state = self.file.filter(|_| part == Part::Healing).unwrap_or(state);
@@ -490,6 +527,7 @@ impl<M: Simulated> Process<M> {
             (self.attempt, self.exit) = (None, None);
         }
         (self.calls, self.entering) = (Calls::new(), None);
+        (self.replay, self.due, self.submission) = (None, None, None);
         self.delayed.clear();
         self.to_call.clear();
     }

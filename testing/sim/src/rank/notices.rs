@@ -66,6 +66,7 @@ impl<M: Simulated> Process<M> {
                     None => self.confused(format!("told of part of call {step}, which is over")),
                 }
             }
+            Notice::Done { group, .. } if self.client.is_own_barrier(group) => self.pass_barrier(),
             Notice::Done { group, step, outcome } => self.done(now, group, step, outcome, program),
         }
     }
@@ -85,6 +86,7 @@ impl<M: Simulated> Process<M> {
                 }
                 self.round = self.committed();
                 if is_first {
+                    training.hooks.inspect(|_| self.client.follow(self.rank));
                     self.plan(super::Part::Outside, None, &training.set_up, program);
                 }
             }

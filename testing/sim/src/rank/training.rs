@@ -1,8 +1,10 @@
 //! The training loop of a transactional job, as a user would write it.
 
-use driftsum_protocol::client::{Cause, Entered, Progress};
+use driftsum_protocol::client::{Cause, Entered, Need, Progress};
 use driftsum_protocol::iteration::{self, Attempt, Entry, Heal, Stage};
-use driftsum_protocol::{Collective, DataType, Epoch, Fault, Ranks, Signature, Time};
+use driftsum_protocol::{
+    Collective, DataType, Epoch, Fault, Ranks, Signature, StateName, Step, Time,
+};
 
 use super::client::note_timeout;
 use super::{Activity, Effect, Part, Process};
@@ -41,13 +43,18 @@ pub enum Milestone {
     Committed(Attempt, Epoch),
     /// It has run `update`, which gave this state.
     Updated(Attempt, State),
+    /// Its client has come to this barrier of its replica, counted from 0 in the attempt, or has had the answer to it.
+    AtBarrier(Attempt, Step),
+    PastBarrier(Attempt, Step),
+    /// It has replayed a record or loaded a snapshot that leads to the state with this name, and now has this state.
+    Replayed(StateName, State),
     /// It has left an attempt, and won't run `update`.
     Forgot,
     Denied(Fault),
 }
 
 impl<M: Simulated> Process<M> {
-    fn reach(&mut self, milestone: Milestone) {
+    pub(super) fn reach(&mut self, milestone: Milestone) {
         let Process { rank, incarnation, .. } = *self;
         let run = self.attempt.map_or(self.run.expect("it has begun"), |_| self.aim.0);
         self.observe(Observation::Reached { run, rank, incarnation, milestone });
@@ -73,6 +80,14 @@ impl<M: Simulated> Process<M> {
         let begin = || self.client.begin_entering(now, None).expect("no block is open");
         let entering = self.entering.get_or_insert_with(begin);
         match self.client.poll_entering(now, entering) {
+            Ok(Progress::Needs(Need::Make(item, to))) => {
+                self.make(item, to, program);
+                return true;
+            }
+            Ok(Progress::Needs(Need::Replay)) => {
+                self.begin_replay(now, program);
+                return true;
+            }
             Ok(Progress::Needs(need)) => return self.meet(need),
             Ok(Progress::Ready(entered)) => {
                 self.enter(now, entered.expect("it has no limit"), program)
@@ -97,6 +112,7 @@ impl<M: Simulated> Process<M> {
         // It is about to load, and may keep no other state.
         self.name = self.name.filter(|&it| it == entry.from);
         self.results.clear();
+        self.barriers = 0..0;
         let (from, reads_file) = (entry.from, entry.reads_file);
         self.file = None;
         self.reach(Milestone::Entered(entry));
@@ -271,6 +287,7 @@ impl<M: Simulated> Process<M> {
 
     /// The update reads the results that every replica gets: those of the groups that span all holders of the shard.
     pub(super) fn update(&mut self, now: Time, program: &Program) {
+        self.recorded_from = self.state;
         let is_shared =
             |step: &StepName| program.spans_shard(step.group, self.rank, self.replica_size);
         let shared = self.results_of_attempt().filter(|(step, _)| is_shared(step));
@@ -292,7 +309,7 @@ impl<M: Simulated> Process<M> {
         self.plan(Part::Outside, None, after.unwrap_or_default(), program);
     }
 
-    fn callback_raises(&mut self, now: Time, program: &Program) -> bool {
+    pub(super) fn callback_raises(&mut self, now: Time, program: &Program) -> bool {
         let raises = self.exception.take_if(|it| *it == Exception::InCallback).is_some();
         if raises {
             (self.state, self.name) = (State::DAMAGED, None);
