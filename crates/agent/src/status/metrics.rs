@@ -157,6 +157,17 @@ impl Page {
         let (present, absent) = (replicas.present.len(), replicas.absent.len());
         self.gauge("replicas", "Copies of the model in the whole job", plain(present + absent));
         self.gauge("replicas_present", "Replicas that have all their ranks", plain(present));
+        let following =
+            status.followers.iter().map(|it| (vec![("rank", it.rank.to_string())], 1.0));
+        self.gauge("rank_following", "1 for each rank that is catching up by itself", following);
+        let answered = || status.hosts.iter().filter(|host| host.name.is_some());
+        let hosts = || answered().map(|it| (vec![("host", it.host.to_string())], it.feed));
+        let replayed = hosts().map(|(labels, it)| (labels, it.replayed_iterations));
+        self.counter("replayed_iterations", "Iterations that ranks missed and replayed", replayed);
+        let loaded = hosts().map(|(labels, it)| (labels, it.loaded_snapshots));
+        self.counter("loaded_snapshots", "States that ranks fetched while the job went on", loaded);
+        let kept = hosts().map(|(labels, it)| (labels, it.backlog_bytes as f64));
+        self.gauge("backlog_bytes", "Memory that is kept for replicas that are behind", kept);
     }
 
     fn nics(&mut self, status: &Status) {
@@ -281,6 +292,7 @@ mod tests {
             ranks: vec![1],
             nics: vec![],
             saved_bytes: 0,
+            feed: Default::default(),
         };
         Status {
             missing: vec![1],

@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::health::{
-    FlawedNic, HungRank, LateRank, RankStall, ReplicaStatus, SlowInterval, SlowNic, SlowPath,
-    Status, StepStatus, WaitingFor,
+    Catching, FlawedNic, HungRank, LateRank, RankStall, ReplicaStatus, SlowInterval, SlowNic,
+    SlowPath, Status, StepStatus, WaitingFor,
 };
 use driftsum_protocol::{Host, Need, Rank, Ranks, Seat, Stall};
 
@@ -44,6 +44,7 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         stall.unwrap_or_default(),
         section("members", vec![summary]),
         status.replicas.as_ref().map(|it| section("replicas", replicas(it))).unwrap_or_default(),
+        section_if_any("following", followers(status)),
         section("hosts", hosts),
         if has_spares { section("spares", spares) } else { String::new() },
         section("NICs", text.nics_in_use()),
@@ -87,6 +88,20 @@ fn replicas(replicas: &ReplicaStatus) -> Vec<String> {
         format!("replica {replica} is absent, with {ranks}")
     });
     [summary + &state].into_iter().chain(absent).collect()
+}
+
+fn followers(status: &Status) -> Vec<String> {
+    let stages = [
+        (Catching::Snapshot, "fetching a snapshot of the state"),
+        (Catching::Records, "replaying missed iterations"),
+        (Catching::Current, "up to date"),
+    ];
+    let line = |(stage, words)| {
+        let ranks = status.followers.iter().filter(|it| it.stage == stage).map(|it| it.rank);
+        let ranks = Ranks::from_iter(ranks);
+        (!ranks.0.is_empty()).then(|| format!("{ranks}: {words}"))
+    };
+    stages.into_iter().filter_map(line).collect()
 }
 
 /// What compression has saved, if anything.

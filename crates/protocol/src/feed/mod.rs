@@ -24,6 +24,7 @@ use self::puller::{Env, Puller};
 use crate::local::FeedNotice;
 use crate::view::{Replicas, View};
 use crate::wire::feed::{Answer, Body, Fetch, MAX_FETCH_BYTES, Message};
+use crate::wire::status::{Catching, FeedCounts};
 use crate::{AgentId, Item, Label, Memory, Rank, StateName, Time};
 
 /// What the feed needs to know of the network.
@@ -67,6 +68,7 @@ pub(crate) struct Feed<M: Memory> {
     has_changed: bool,
     followers: BTreeMap<Rank, Follower<M::Buffer>>,
     tickets: u32,
+    counts: FeedCounts,
     letters: VecDeque<Letter<M::Value>>,
     /// The followers whose standing has changed, or that have an item to take.
     news: BTreeSet<Rank>,
@@ -82,6 +84,7 @@ impl<M: Memory> Feed<M> {
             has_changed: false,
             followers: BTreeMap::new(),
             tickets: 0,
+            counts: FeedCounts::default(),
             letters: VecDeque::new(),
             news: BTreeSet::new(),
         }
@@ -352,7 +355,12 @@ impl<M: Memory> Feed<M> {
 
     /// The item that leads on from the state that was last given to [`Feed::pull`], once it is whole.
     pub fn take(&mut self, rank: Rank) -> Option<(Label, M::Buffer)> {
-        self.followers.get_mut(&rank)?.puller.take()
+        let (label, bytes) = self.followers.get_mut(&rank)?.puller.take()?;
+        match label.item {
+            Item::RecordAfter(_) => self.counts.replayed_iterations += 1,
+            Item::Snapshot => self.counts.loaded_snapshots += 1,
+        }
+        Some((label, bytes))
     }
 
     pub fn standing(&self, rank: Rank) -> Standing {
@@ -381,6 +389,28 @@ impl<M: Memory> Feed<M> {
             let message = Message { run: view.run, follower: rank, keeper, ticket, body };
             self.letters.push_back(Letter { to: agent.id, message, payload: None });
         }
+    }
+}
+
+// For an operator.
+impl<M: Memory> Feed<M> {
+    /// Whether any rank of this host can follow.
+    pub fn has_keepers(&self) -> bool {
+        !self.keepers.is_empty()
+    }
+
+    pub fn followers(&self) -> Vec<(Rank, Catching)> {
+        let stage = |rank| match self.standing(rank) {
+            Standing::NeedsSnapshot => Some((rank, Catching::Snapshot)),
+            Standing::Behind => Some((rank, Catching::Records)),
+            Standing::Current { .. } => Some((rank, Catching::Current)),
+            Standing::Idle | Standing::Unserved => None,
+        };
+        self.followers.keys().copied().filter_map(stage).collect()
+    }
+
+    pub fn counts(&self) -> FeedCounts {
+        FeedCounts { backlog_bytes: self.kept_bytes(), ..self.counts }
     }
 }
 

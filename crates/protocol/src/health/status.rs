@@ -8,8 +8,8 @@ use serde::Serialize;
 use super::groups::{given_name, label, unique_name};
 use super::roster::LastSeen;
 use super::{
-    Census, Flaw, FlawKind, Hardware, HostReport, LateRank, Progress, RankStall, Scope,
-    SlowInterval, lateness,
+    Catching, Census, FeedCounts, Flaw, FlawKind, Hardware, HostReport, LateRank, Progress,
+    RankStall, Scope, SlowInterval, lateness,
 };
 use crate::view::{Ending, View};
 use crate::{Epoch, GroupId, Host, Rail, Rank, Ranks, Seat, Stall, Step};
@@ -33,6 +33,8 @@ pub struct Status {
     pub missing: Vec<Rank>,
     /// Nothing unless the job has a `replica_size`.
     pub replicas: Option<ReplicaStatus>,
+    /// The ranks that have missed iterations, and are catching up while the job goes on.
+    pub followers: Vec<Follower>,
     /// The hosts that were asked about, ascending.
     pub hosts: Vec<HostStatus>,
     /// The NICs that have never reached another host, though they should.
@@ -59,6 +61,14 @@ pub struct Status {
 pub struct HungRank {
     pub rank: Rank,
     pub for_s: f64,
+}
+
+/// A rank that is catching up by itself.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Follower {
+    pub rank: Rank,
+    pub stage: Catching,
 }
 
 /// The copies of the model.
@@ -99,6 +109,8 @@ pub struct HostStatus {
     pub nics: Vec<Nic>,
     /// How many more bytes its NICs would have received without compression.
     pub saved_bytes: u64,
+    #[serde(flatten)]
+    pub feed: FeedCounts,
 }
 
 /// What a NIC has done since its agent started. Only the bytes of frames count.
@@ -211,6 +223,7 @@ impl From<Census> for Status {
             lateness::judge(if scope == Scope::Job { &waits } else { &[] });
         let hung = reports.iter().flat_map(|report| &report.hung);
         let hung = hung.map(|&(rank, time)| HungRank { rank, for_s: time.as_secs_f64() });
+        let followers = reports.iter().flat_map(|report| &report.followers);
         let (dead_nics, impaired_nics) =
             flawed_nics(&view, &reports).partition(|it| it.flaw.kind == FlawKind::Dead);
         Status {
@@ -223,6 +236,7 @@ impl From<Census> for Status {
             members,
             missing,
             replicas: replicas(&view),
+            followers: followers.map(|&(rank, stage)| Follower { rank, stage }).collect(),
             dead_nics,
             impaired_nics,
             slow_nics: slow_nics(&reports),
@@ -277,6 +291,7 @@ fn hosts(
             ranks: ranks.clone(),
             nics: nics.collect(),
             saved_bytes: report.map_or(0, |report| report.saved_bytes),
+            feed: report.map(|report| report.feed).unwrap_or_default(),
         })
     };
     (0..).zip(view.layout.hosts()).filter_map(describe).collect()

@@ -44,6 +44,32 @@ pub(crate) struct HostReport {
     pub wedged: bool,
     /// The local ranks that seem to hang, each with the time since it was last heard.
     pub hung: Vec<(Rank, Duration)>,
+    /// The local ranks that are catching up by themselves.
+    pub followers: Vec<(Rank, Catching)>,
+    pub feed: FeedCounts,
+}
+
+/// How far a follower has come in catching up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Catching {
+    /// It needs a whole state, which is on its way.
+    Snapshot,
+    /// It has iterations to replay.
+    Records,
+    /// It lacks only the open iteration.
+    Current,
+}
+
+/// What a host has done for followers since its agent started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCounts {
+    /// The records that its own ranks were given to replay.
+    pub replayed_iterations: u64,
+    /// The snapshots that they were given.
+    pub loaded_snapshots: u64,
+    /// The memory that it now keeps for other replicas.
+    pub backlog_bytes: u64,
 }
 
 /// What people call a host and its NICs.
