@@ -10,9 +10,9 @@ use crate::local::FeedNotice;
 use crate::wire::feed::Answer;
 use crate::{Item, Label, StateName};
 
-/// So many records are kept if memory allows. With Adam's moments a state is about as large, so a follower that is further
-/// behind does better with a snapshot.
-const LEAST_RECORDS: u64 = 8;
+/// Records are kept until they outweigh the state, since a follower that is further behind does better with a snapshot. The
+/// state's size is known only from a snapshot. With Adam's moments it is about that of so many records.
+pub(super) const LEAST_RECORDS: u64 = 8;
 /// Small records come from quick iterations, of which the same delay costs more. So more are kept, within these bounds.
 const SMALL_RECORDS_BYTES: u64 = 64 << 20;
 const MOST_RECORDS: u64 = 1024;
@@ -53,6 +53,12 @@ pub(super) struct Keeper<I> {
     snapshot: Snapshot<I>,
     /// How many records there is reason to keep, by the size of the last.
     capacity: u64,
+    /// The size of the last snapshot, or 0.
+    state_bytes: u64,
+    /// The commits since the kept snapshot was last asked for.
+    snapshot_idle_for: u64,
+    /// The last snapshot that went because the records after it outweighed it.
+    outrun: Option<StateName>,
     /// The commits since somebody last wanted a record, or might have. With none, no records are made.
     unwanted_for: Option<u64>,
     /// What the rank was last told about making records.
@@ -71,6 +77,9 @@ impl<I> Keeper<I> {
             records: VecDeque::new(),
             snapshot: Snapshot::None,
             capacity: LEAST_RECORDS,
+            state_bytes: 0,
+            snapshot_idle_for: 0,
+            outrun: None,
             unwanted_for: None,
             told: None,
             has_entered: false,
@@ -97,7 +106,10 @@ impl<I> Keeper<I> {
             return self.clear();
         }
         self.due = began_from;
-        if matches!(self.snapshot, Snapshot::Declined) {
+        self.snapshot_idle_for += 1;
+        // The next newcomer would have little time left to fetch an old snapshot, and many records to replay.
+        let is_stale = self.kept_snapshot().is_some() && self.snapshot_idle_for > self.capacity / 4;
+        if is_stale || matches!(self.snapshot, Snapshot::Declined) {
             self.snapshot = Snapshot::None;
         }
     }
@@ -116,16 +128,22 @@ impl<I> Keeper<I> {
     pub fn handle_offer(&mut self, item: Item, kept: Option<Kept<I>>) {
         match item {
             Item::Snapshot if matches!(self.snapshot, Snapshot::Asked) => {
+                self.state_bytes = kept.as_ref().map_or(self.state_bytes, |it| it.bytes);
+                self.snapshot_idle_for = 0;
                 self.snapshot = kept.map_or(Snapshot::Declined, Snapshot::Kept);
             }
             Item::RecordAfter(from) if self.unwanted_for.is_some() => {
                 self.due.take_if(|due| *due == from);
                 let Some(record) = kept else { return };
-                self.capacity =
-                    (SMALL_RECORDS_BYTES / record.bytes.max(1)).clamp(LEAST_RECORDS, MOST_RECORDS);
+                let worth = SMALL_RECORDS_BYTES.max(self.state_bytes) / record.bytes.max(1);
+                self.capacity = worth.clamp(LEAST_RECORDS, MOST_RECORDS);
                 self.records.push_back(record);
+                let snapshot = self.kept_snapshot().map(|it| it.label.to);
                 while self.records.len() as u64 > self.capacity {
                     self.free_oldest();
+                }
+                if self.kept_snapshot().is_none() && worth <= MOST_RECORDS {
+                    self.outrun = snapshot.or(self.outrun);
                 }
             }
             _ => {}
@@ -158,6 +176,7 @@ impl<I> Keeper<I> {
     ) -> Result<&Kept<I>, Answer> {
         if is_new {
             self.want();
+            self.snapshot_idle_for *= u64::from(item != Item::Snapshot);
         }
         if item == Item::Snapshot && to.is_none() && scene.is_holder {
             if is_new && matches!(self.snapshot, Snapshot::None) {
@@ -170,6 +189,7 @@ impl<I> Keeper<I> {
         let mut kept = self.records.iter().rev().chain(self.kept_snapshot());
         let fits = |it: &&Kept<I>| it.label.item == item && to.is_none_or(|to| to == it.label.to);
         kept.find(fits).ok_or(match item {
+            Item::Snapshot if to.is_some() && to == self.outrun => Answer::Outrun,
             _ if to.is_some() => Answer::Gone,
             Item::RecordAfter(from) if self.due == Some(from) => Answer::NotYet,
             _ if !scene.is_present => Answer::Gone,

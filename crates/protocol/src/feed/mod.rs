@@ -330,7 +330,7 @@ impl<M: Memory> Feed<M> {
                 if last != Some(answer) {
                     say(answer, None);
                 }
-                if answer != Answer::Gone {
+                if matches!(answer, Answer::Current | Answer::NotYet) {
                     self.waiters.insert(question.follower, Waiter { agent, question, answer });
                 }
             }

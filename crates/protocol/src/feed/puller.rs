@@ -20,7 +20,8 @@ const SILENCES: u32 = 1;
 const SILENCES_IN_AN_ITEM: u32 = 4;
 /// Each silence doubles the wait for an answer, up to so many times, so that any link is quick enough in the end.
 const MOST_DOUBLINGS: u32 = 4;
-/// If so many snapshots have not brought the rank up to date, the job is too quick for that, and has to wait for a heal.
+/// If so many snapshots have not brought the rank up to date, the keepers have too little room for the records in between,
+/// and the job has to wait for a heal.
 const MOST_SNAPSHOTS: u32 = 2;
 /// How much longer than the keeper's sums a record may take, for a host that counts as keeping up.
 const SLACK: Duration = Duration::from_millis(100);
@@ -205,6 +206,12 @@ impl<B> Puller<B> {
                 self.handle_piece(env, (label, total), offset, payload)
             }
             Answer::Gone => self.strike(keeper),
+            // A heal over this link would stop the job for as long, and then slow every sum. So the rank stays out, and tries again.
+            Answer::Outrun => {
+                tracing::debug!(env.rank, keeper, "a snapshot has been outrun");
+                self.snapshots = self.snapshots.saturating_sub(1);
+                self.turn_to(self.item);
+            }
             // Lanes reorder, so these may come after the pieces that have outdated them.
             Answer::Current | Answer::NotYet if current.download.is_some() => {}
             Answer::Current | Answer::NotYet => {

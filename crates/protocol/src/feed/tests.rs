@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::keeper::LEAST_RECORDS;
 use super::*;
 use crate::{GroupId, Incarnation, PeerAddress, Reduction};
 
@@ -80,6 +81,9 @@ struct Job {
     /// How many copies of the nth letter arrive.
     copies: fn(usize) -> usize,
     letters: usize,
+    /// How many pieces the network carries in a hop, and those that wait for a later one, with their senders.
+    pieces_a_hop: usize,
+    queued: VecDeque<(usize, Letter<Vec<u8>>)>,
     /// The payloads' bytes that each host has sent.
     sent: Vec<usize>,
 }
@@ -119,6 +123,8 @@ impl Job {
             item_bytes,
             copies: |_| 1,
             letters: 0,
+            pieces_a_hop: usize::MAX,
+            queued: VecDeque::new(),
             sent: vec![0; replicas as usize],
         }
     }
@@ -177,6 +183,8 @@ impl Job {
             while host.feed.poll_news().is_some() {}
             letters.extend(std::iter::from_fn(|| host.feed.poll_letter()).map(|it| (from, it)));
         }
+        self.queued.extend(letters.extract_if(.., |(_, letter)| letter.payload.is_some()));
+        letters.extend(self.queued.drain(..self.pieces_a_hop.min(self.queued.len())));
         self.now += HOP;
         for (from, Letter { to, message, payload }) in letters.iter().rev() {
             self.letters += 1;
@@ -330,8 +338,10 @@ fn a_dead_followers_last_question_keeps_no_records_coming() {
 #[test]
 fn records_outlast_the_view_that_readmits_the_last_follower_but_not_its_first_commit() {
     let mut job = Job::with_follower(2, 1000);
-    job.commit();
+    // Only that view shows the keeper's host the commit.
+    (job.unsealed, job.head) = (Some(job.head), job.view.state_after(2));
     job.leave_out(&[]);
+    job.hosts[1].hear();
     job.enter();
     assert_eq!(job.catch_up(0), [2], "\nbroken: a readmitted follower's last record is gone\n");
     job.iterate(1);
@@ -464,6 +474,37 @@ fn a_snapshot_that_is_freed_under_a_fetch_is_not_pieced_together_with_the_next()
     job.settle();
     assert_eq!(job.take(0), None);
     assert_eq!(job.standing(0), Standing::Unserved);
+}
+
+#[test]
+fn a_newcomer_on_a_slow_link_stays_out_until_it_is_quick_again_and_never_asks_for_a_heal() {
+    let mut job = Job::with_follower(2, 8 << 20);
+    job.pull(0, None);
+    job.pieces_a_hop = 1;
+    for _ in 0..5 * LEAST_RECORDS {
+        job.iterate(1);
+        for _ in 0..8 {
+            job.hop();
+            job.now += Duration::from_millis(5);
+        }
+        assert_eq!(job.standing(0), Standing::NeedsSnapshot, "\nbroken: a slow link is healed\n");
+        assert_eq!(job.take(0), None);
+    }
+    job.pieces_a_hop = usize::MAX;
+    job.settle();
+    job.iterate(1);
+    assert_eq!(job.catch_up(0).last(), Some(&job.head.count));
+}
+
+#[test]
+fn a_snapshot_is_freed_soon_after_it_has_been_fetched() {
+    let mut job = Job::with_follower(2, 8 << 20);
+    job.pull(0, None);
+    job.settle();
+    job.iterate(1);
+    assert_eq!(job.catch_up(0), [2]);
+    job.iterate(3);
+    assert_eq!(job.hosts[1].feed.kept_bytes(), 4 * (8 << 20), "only the records are left");
 }
 
 #[test]

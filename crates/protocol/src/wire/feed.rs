@@ -46,4 +46,7 @@ pub(crate) enum Answer {
     NotYet,
     /// This keeper doesn't have the item, and never will.
     Gone,
+    /// The snapshot that the follower has part of is gone, since the records after it have come to outweigh it. So the
+    /// follower's link is too slow for the job at present.
+    Outrun,
 }
