@@ -211,7 +211,8 @@ impl Ledger {
         let replicas = view.replicas.as_ref().filter(|_| attempt.number == view.commits());
         let heals = replicas.map_or(0, |replicas| {
             let ranks = 0..view.members.len() as Rank;
-            ranks.filter(|&rank| replicas.is_present(rank) && !replicas.is_current(rank)).count()
+            let is_empty = |&rank: &Rank| replicas.is_present(rank) && !replicas.is_current(rank);
+            ranks.filter(is_empty).filter(|&rank| !replicas.catches_up(rank)).count()
         });
         self.open =
             Some(OpenAttempt { attempt, began: now, working: *working, heals: heals as u64 });
