@@ -125,3 +125,10 @@ The first run on 96 machines never formed. A quicker host's first packet made a 
 2. The first step: touch the undo copies before the first call needs them.
 3. The commit of small steps, over one tree.
 4. A crash in the sums: repeat the sums, and not the computing.
+
+## With the table of ways
+
+The questions, each written before its run:
+
+1. The new transport has run on at most 16 real hosts, and loses a little on the lab's steady ones. Does it win or lose on separate machines, of which some are starved, and does anything break with more peers?
+   128 machines have 11 rows and 16 sets. Old and new take turns there, since speeds vary between runs.
