@@ -8,6 +8,7 @@ mod own_job;
 mod run;
 mod status;
 mod testing;
+mod timeline;
 
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -40,7 +41,7 @@ enum Command {
     /// Ask any host how its whole job is doing: members, slow links, late ranks, stuck steps.
     Status(status::Args),
     /// Show where the time of a job's latest training steps went, and whom they waited for.
-    Timeline(status::timeline::Args),
+    Timeline(timeline::Args),
     /// Tell a job that waits for a host that the host is dead.
     Evict(status::evict::Args),
     /// Take a live host out of its job at a commit, and give its ranks to a spare.
@@ -73,7 +74,7 @@ fn dispatch() -> anyhow::Result<ExitCode> {
         Command::Check(args) => check::main(&args),
         Command::Bench(args) => bench::main(args),
         Command::Status(args) => status::main(&args),
-        Command::Timeline(args) => status::timeline::main(&args),
+        Command::Timeline(args) => timeline::main(&args),
         Command::Evict(args) => status::evict::main(&args),
         Command::Drain(args) => status::drain::main(&args),
         Command::NcclCheck => nccl_check::main(),

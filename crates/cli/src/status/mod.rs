@@ -1,12 +1,9 @@
 //! `driftsum status`: asks one host about its whole job.
 
-mod blame;
 pub mod drain;
 pub mod evict;
-mod finder;
-mod summary;
+pub mod finder;
 mod text;
-pub mod timeline;
 mod verdict;
 
 use std::io::{self, IsTerminal, Write};
@@ -15,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use driftsum_protocol::health::Status;
 
-pub use self::text::dead_nics;
+pub use self::text::{dead_nics, section};
 use crate::warn;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);

@@ -117,7 +117,7 @@ fn section_if_any(title: &str, lines: Vec<String>) -> String {
     if lines.is_empty() { String::new() } else { section(title, lines) }
 }
 
-pub(super) fn section(title: &str, mut lines: Vec<String>) -> String {
+pub fn section(title: &str, mut lines: Vec<String>) -> String {
     if lines.is_empty() {
         lines.push("none".to_owned());
     } else if lines.len() > MAX_LINES {

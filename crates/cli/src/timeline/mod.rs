@@ -1,5 +1,8 @@
 //! `driftsum timeline`: where the time of a job's latest training steps went, from its agents' records.
 
+mod blame;
+mod summary;
+
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -9,7 +12,7 @@ use driftsum_protocol::Host;
 use driftsum_protocol::health::{Scope, Status};
 use driftsum_protocol::record::{ENTRIES_KEPT, HostRecord};
 
-use super::{finder, summary};
+use crate::status::finder;
 
 /// How many hosts are asked at a time. Each that is down takes three seconds.
 const AT_ONCE: usize = 64;

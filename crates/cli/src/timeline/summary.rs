@@ -7,7 +7,7 @@ use driftsum_protocol::Host;
 use driftsum_protocol::record::{Cause, Entry, HostRecord, Moment, Times};
 
 use super::blame::{self, Business, Suspect, Totals};
-use super::text::section;
+use crate::status::section;
 
 /// How many suspects are listed, and how many slow steps.
 const MOST_LISTED: usize = 5;
