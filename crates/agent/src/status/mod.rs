@@ -6,6 +6,7 @@
 mod ask;
 mod check;
 mod costs;
+pub(crate) mod last_record;
 pub(crate) mod metrics;
 mod nccl;
 mod usage;
@@ -19,6 +20,7 @@ pub(crate) use check::Inventory;
 pub use check::{Check, HostNics, NicFacts};
 pub(crate) use costs::Ledger;
 use driftsum_protocol::health::{Census, Scope};
+use driftsum_protocol::record::HostRecord;
 use driftsum_protocol::{Leave, Memory, Node, Seat, Time};
 pub(crate) use nccl::NcclReader;
 use serde::{Deserialize, Serialize};
@@ -117,12 +119,15 @@ pub(crate) fn evict(now: Time, node: &mut Node<impl Memory>, seat: Seat, client:
     reply(vec![client], node.evict(now, seat));
 }
 
-/// The answer is the host's record, with its moments in Unix time.
+/// The answer is the host's record.
 pub(crate) fn record(now: Time, node: &mut Node<impl Memory>, last: u16, client: StatusClient) {
-    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let mut record = node.record(now, last.into());
-    record.shift(unix.as_secs_f64());
-    reply(vec![client], record);
+    reply(vec![client], record_in_unix_time(now, node, last.into()));
+}
+
+fn record_in_unix_time(now: Time, node: &mut Node<impl Memory>, last: usize) -> HostRecord {
+    let mut record = node.record(now, last);
+    record.shift(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+    record
 }
 
 /// Sends the answer from a new thread, so that a slow client delays no step. On any failure the client sees its

@@ -4,10 +4,13 @@
 //! rule looks at the other side: the suspect is whoever spent the most time on its own business, beyond what is usual.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 
 use driftsum_protocol::record::{Cause, HostRecord, Moment, Times, Who};
 use driftsum_protocol::{Rail, Rank};
+
+use super::findings::host_name;
 
 /// What a host or rank may spend time on that is not waiting for others.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +31,39 @@ pub struct Suspect<'a> {
     pub excess_s: f64,
 }
 
+impl fmt::Display for Suspect<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (host, excess_s) = (host_name(self.host), self.excess_s);
+        match self.business {
+            Business::OutsideCalls(rank) => {
+                write!(
+                    f,
+                    "rank {rank} on {host}: {excess_s:.2}s longer outside calls than the middle rank"
+                )
+            }
+            Business::Processors => {
+                write!(
+                    f,
+                    "{host}: {excess_s:.2}s longer computing, starved or stopped than the middle host"
+                )
+            }
+            Business::Links => {
+                write!(
+                    f,
+                    "{host}: {excess_s:.2}s longer on its links than the middle host for as many bytes"
+                )
+            }
+            Business::Nic(rail) => {
+                let nic = self.host.nics.get(rail).map_or("?", String::as_str);
+                write!(
+                    f,
+                    "{nic} of {host}: {excess_s:.2}s lost, since it moved far less than the host's other NICs"
+                )
+            }
+        }
+    }
+}
+
 /// One host's seconds within a stretch of time.
 #[derive(Default)]
 pub struct Totals {
@@ -44,7 +80,10 @@ impl Totals {
             |from: Moment, to: Moment| (to.min(window.end) - from.max(window.start)).max(0.0);
         let share = |from, to| if to > from { within(from, to) / (to - from) } else { 0.0 };
         let mut totals = Totals::default();
-        for (nth, entry) in (1..).zip(&record.steps) {
+        let ended =
+            record.steps.partition_point(|it| it.committed.is_some_and(|it| it <= window.start));
+        let entries = (1..).zip(&record.steps).skip(ended.saturating_sub(1));
+        for (nth, entry) in entries.take_while(|(_, it)| it.began < window.end) {
             let end = entry.committed.unwrap_or(record.now);
             // A host whose ranks all hang has no open entry.
             let after = if nth == record.steps.len() { within(end, record.now) } else { 0.0 };

@@ -1,16 +1,23 @@
 //! `driftsum timeline`: where the time of a job's latest training steps went, from its agents' records.
 
 mod blame;
+mod findings;
+mod page;
+mod saved;
 mod summary;
+mod trace;
 
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
+use anyhow::Context;
 use driftsum_agent::status::{AskError, Contact};
 use driftsum_protocol::Host;
 use driftsum_protocol::health::{Scope, Status};
-use driftsum_protocol::record::{ENTRIES_KEPT, HostRecord};
+use driftsum_protocol::record::{ENTRIES_KEPT, HostRecord, Timeline};
 
 use crate::status::finder;
 
@@ -29,6 +36,18 @@ pub struct Args {
     #[arg(long)]
     json: bool,
 
+    /// Also write a page for a browser, with every step and the worst hosts.
+    #[arg(long, value_name = "FILE.html")]
+    page: Option<PathBuf>,
+
+    /// Also write a trace of all hosts, which ui.perfetto.dev opens.
+    #[arg(long, value_name = "FILE.json")]
+    trace: Option<PathBuf>,
+
+    /// Ask no job, and read its folder DRIFTSUM_TIMELINES, or a file that --json has printed.
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["address", "local"])]
+    from: Option<PathBuf>,
+
     /// Read only that host's record, and ask no other host.
     #[arg(long)]
     local: bool,
@@ -38,14 +57,33 @@ pub struct Args {
     last: u16,
 }
 
-#[derive(serde::Serialize)]
-struct Timeline {
-    hosts: Vec<HostRecord>,
-    /// The hosts that have gone, or did not answer.
-    silent: Vec<Host>,
+pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
+    let last = args.last.into();
+    let timeline = match &args.from {
+        Some(path) => saved::read(path, last)?,
+        None => ask(args)?,
+    };
+    if let Some(path) = &args.page {
+        let page = page::render(&timeline, last)?;
+        fs::write(path, page).with_context(|| format!("can't write {path:?}"))?;
+    }
+    if let Some(path) = &args.trace {
+        let written = File::create(path).map(BufWriter::new).and_then(|mut file| {
+            trace::write(&timeline.hosts, &mut file)?;
+            file.flush()
+        });
+        written.with_context(|| format!("can't write {path:?}"))?;
+    }
+    let text = match args.json {
+        true => serde_json::to_string(&timeline)? + "\n",
+        false => summary::describe(&timeline.hosts, &timeline.silent, last),
+    };
+    // A reader that has had enough closes the pipe.
+    let _ = io::stdout().write_all(text.as_bytes());
+    Ok(ExitCode::SUCCESS)
 }
 
-pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
+fn ask(args: &Args) -> anyhow::Result<Timeline> {
     let scope = if args.local { Scope::Host } else { Scope::Job };
     let (contact, status) = finder::find_within(scope, args.address.as_deref(), true)?;
     let read = |contact: &Contact| {
@@ -56,18 +94,11 @@ pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
         }
         Ok(record)
     };
-    let timeline = match status.problem {
+    Ok(match status.problem {
         _ if args.local => Timeline { hosts: vec![read(&contact)?], silent: Vec::new() },
         Some(problem) if status.hosts.is_empty() => anyhow::bail!(problem),
         _ => gather(&contact, &status, &read),
-    };
-    let text = match args.json {
-        true => serde_json::to_string(&timeline)? + "\n",
-        false => summary::describe(&timeline.hosts, &timeline.silent, args.last.into()),
-    };
-    // A reader that has had enough closes the pipe.
-    let _ = io::stdout().write_all(text.as_bytes());
-    Ok(ExitCode::SUCCESS)
+    })
 }
 
 /// Asks each host itself, so that the records pass through no agent and over none of the job's lanes.

@@ -1,23 +1,18 @@
-//! The hosts' records, for people. All must be by one clock.
+//! The hosts' records in a few lines, for people.
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::Host;
-use driftsum_protocol::record::{Cause, Entry, HostRecord, Moment, Times};
+use driftsum_protocol::record::{HostRecord, Moment};
 
-use super::blame::{self, Business, Suspect, Totals};
+use super::findings::{self, JobStep};
 use crate::status::section;
 
 /// How many suspects are listed, and how many slow steps.
 const MOST_LISTED: usize = 5;
-/// A suspect is listed if it has cost this share of the time, and a cause if it has taken this share.
-const LEAST_SUSPECT: f64 = 0.05;
+/// A cause is listed if it has taken this share of the time.
 const LEAST_CAUSE: f64 = 0.005;
-/// A step is listed as slow if it took this many times as long as the middle one.
-const SLOW_FROM: f64 = 1.5;
-/// A slow step's suspect must account for this share of its delay.
-const LEAST_EXPLAINED: f64 = 0.5;
 
 /// Each host was asked for its `last` so many entries.
 pub fn describe(hosts: &[HostRecord], silent: &[Host], last: usize) -> String {
@@ -25,10 +20,10 @@ pub fn describe(hosts: &[HostRecord], silent: &[Host], last: usize) -> String {
     if let Some(first) = silent.first() {
         answered += &format!("; the first that did not is host {first}");
     }
-    let Some(window) = common_window(hosts, last) else {
+    let Some(window) = findings::common_window(hosts, last) else {
         return section("hosts", vec![answered]) + &section("steps", Vec::new());
     };
-    let suspects = worst(hosts, &window).take(MOST_LISTED).map(|it| suspect(&it));
+    let suspects = findings::worst(hosts, &window).take(MOST_LISTED).map(|it| it.to_string());
     [
         section("hosts", vec![answered]),
         section(
@@ -42,115 +37,27 @@ pub fn describe(hosts: &[HostRecord], silent: &[Host], last: usize) -> String {
     .concat()
 }
 
-/// From when no host's answer lacks entries, until now.
-fn common_window(hosts: &[HostRecord], last: usize) -> Option<Range<Moment>> {
-    let began = |host: &HostRecord| Some(host.steps.first()?.began);
-    let cut = hosts.iter().filter(|it| it.steps.len() >= last).filter_map(began).reduce(f64::max);
-    let start = cut.or_else(|| hosts.iter().filter_map(began).reduce(f64::min))?;
-    Some(start..hosts.iter().map(|it| it.now).reduce(f64::min)?).filter(|it| !it.is_empty())
-}
-
-fn worst<'a>(
-    hosts: &'a [HostRecord],
-    window: &Range<Moment>,
-) -> impl Iterator<Item = Suspect<'a>> + use<'a> {
-    let least = LEAST_SUSPECT * (window.end - window.start);
-    blame::suspects(hosts, window).into_iter().take_while(move |it| it.excess_s >= least)
-}
-
-/// Each cause's share of all hosts' time, the largest first.
+/// The largest comes first.
 fn shares(hosts: &[HostRecord], window: &Range<Moment>) -> Vec<String> {
-    let mut times = Times::new();
-    for (cause, s) in hosts.iter().flat_map(|host| Totals::of(host, window).causes) {
-        *times.entry(cause).or_default() += s;
-    }
-    let whole: f64 = times.values().sum();
-    let mut times = Vec::from_iter(times.into_iter().filter(|it| it.1 >= LEAST_CAUSE * whole));
-    times.sort_by(|a, b| b.1.total_cmp(&a.1));
-    times.iter().map(|&(cause, s)| format!("{:3.0}% {}", 100.0 * s / whole, words(cause))).collect()
+    let mut shares = findings::shares(hosts, window);
+    shares.retain(|it| it.1 >= LEAST_CAUSE);
+    shares.sort_by(|a, b| b.1.total_cmp(&a.1));
+    shares
+        .iter()
+        .map(|&(it, share)| format!("{:3.0}% {}", 100.0 * share, findings::words(it)))
+        .collect()
 }
 
-/// By the steps of the host that has made the most calls, the slowest first.
+/// The slowest comes first.
 fn slow_steps(hosts: &[HostRecord], window: &Range<Moment>) -> Vec<String> {
-    let calls = |host: &&HostRecord| host.steps.iter().map(|it| it.calls).sum::<u64>();
-    let Some(host) = hosts.iter().max_by_key(calls) else { return Vec::new() };
-    let extent = |entry: &Entry| entry.began..entry.committed.unwrap_or(host.now);
-    let took = |entry: &Entry| extent(entry).end - entry.began;
-    // In a plain job an entry is one call of many, and is compared with those of the same group.
-    let group =
-        |entry: &Entry| entry.groups.first().map(|it| it.name.clone()).filter(|_| !host.iterates);
-    let usual = |entry: &Entry| {
-        blame::median(host.steps.iter().filter(|it| group(it) == group(entry)).map(took))
+    let mut slow = findings::steps(hosts, window);
+    slow.retain(JobStep::is_slow);
+    slow.sort_by(|a, b| b.took_s().total_cmp(&a.took_s()));
+    let describe = |step: &JobStep| {
+        let (from, took_s, why) = (date(step.extent.start), step.took_s(), step.why(hosts));
+        format!("{}, from {from}: {took_s:.2}s, not {:.2}s; {why}", step.name, step.usual_s)
     };
-    let recent = host.steps.iter().filter(|it| extent(it).end > window.start);
-    let mut slow = Vec::from_iter(recent.filter(|it| took(it) >= SLOW_FROM * usual(it)));
-    slow.sort_by(|a, b| took(b).total_cmp(&took(a)));
-    let describe = |entry: &Entry| {
-        let name = match (entry.step, group(entry)) {
-            (None, _) => "the step under way".to_owned(),
-            (Some(step), Some(group)) => format!("step {step} of {group}"),
-            (Some(step), None) if host.iterates => format!("training step {step}"),
-            (Some(step), None) => format!("step {step}"),
-        };
-        let explains = |it: &Suspect| it.excess_s >= LEAST_EXPLAINED * (took(entry) - usual(entry));
-        let why = match worst(hosts, &extent(entry)).next().filter(explains) {
-            _ if entry.view_changes > 0 => "the job's members or hosts changed".to_owned(),
-            Some(worst) => suspect(&worst),
-            None => "no host or rank stands out".to_owned(),
-        };
-        format!(
-            "{name}, from {}: {:.2}s, not {:.2}s; {why}",
-            date(entry.began),
-            took(entry),
-            usual(entry)
-        )
-    };
-    slow.into_iter().take(MOST_LISTED).map(describe).collect()
-}
-
-fn suspect(&Suspect { host: record, business, excess_s }: &Suspect) -> String {
-    let host = match record.host {
-        Some(host) => format!("host {host} ({})", record.name),
-        None => record.name.clone(),
-    };
-    match business {
-        Business::OutsideCalls(rank) => {
-            format!(
-                "rank {rank} on {host}: {excess_s:.2}s longer outside calls than the middle rank"
-            )
-        }
-        Business::Processors => {
-            format!(
-                "{host}: {excess_s:.2}s longer computing, starved or stopped than the middle host"
-            )
-        }
-        Business::Links => {
-            format!(
-                "{host}: {excess_s:.2}s longer on its links than the middle host for as many bytes"
-            )
-        }
-        Business::Nic(rail) => {
-            let nic = record.nics.get(rail).map_or("?", String::as_str);
-            format!(
-                "{nic} of {host}: {excess_s:.2}s lost, since it moved far less than the host's other NICs"
-            )
-        }
-    }
-}
-
-fn words(cause: Cause) -> &'static str {
-    match cause {
-        Cause::Computing => "computing in the agent",
-        Cause::RunQueue => "waiting for a processor",
-        Cause::Stolen => "stopped, or stolen by a hypervisor",
-        Cause::LocalRank => "waiting for a rank of the same host",
-        Cause::Sending => "sending",
-        Cause::Receiving => "receiving",
-        Cause::Peer => "waiting for a peer",
-        Cause::Commit => "waiting for the commit",
-        Cause::ViewChange => "waiting for a view change, or for missing ranks",
-        Cause::OutsideCalls => "outside calls",
-    }
+    slow.iter().take(MOST_LISTED).map(describe).collect()
 }
 
 fn date(moment: Moment) -> impl std::fmt::Display {
@@ -160,7 +67,7 @@ fn date(moment: Moment) -> impl std::fmt::Display {
 
 #[cfg(test)]
 mod tests {
-    use driftsum_protocol::record::{RankTime, Span};
+    use driftsum_protocol::record::{Cause, Entry, RankTime, Span, Times};
 
     use super::*;
 

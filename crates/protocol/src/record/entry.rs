@@ -143,6 +143,15 @@ pub struct HostRecord {
     pub steps: Vec<Entry>,
 }
 
+/// The records of a job's hosts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// In the order of the hosts.
+    pub hosts: Vec<HostRecord>,
+    /// The hosts that have gone, or did not answer.
+    pub silent: Vec<Host>,
+}
+
 impl HostRecord {
     /// Moves every moment to another clock, which reads `now` at present.
     pub fn shift(&mut self, now: Moment) {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use self::draft::Draft;
 pub use self::entry::{
-    Cause, Culprit, Entry, GroupTime, HostRecord, Moment, RankTime, Span, Times, Who,
+    Cause, Culprit, Entry, GroupTime, HostRecord, Moment, RankTime, Span, Timeline, Times, Who,
 };
 use crate::{GroupId, Rank, Step, Time};
 
