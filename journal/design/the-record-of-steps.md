@@ -92,3 +92,14 @@ The rule now allows for the bytes. Rank 13 was then first in both runs, with 7.4
   The client knows when its program is blocked, and could send that total with each call.
 - The record goes with its agent, so a finished job has none. There is no page and no trace for Perfetto; an entry's spans are meant for both.
 - With workers, `computing` is the greater of the loop's time and the mean worker's, and the workers' waits for a processor are not counted.
+
+## The page, the trace, and finished jobs
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| What stays readable at 512 hosts? | One chart of all hosts, and strips for the 16 worst suspects. With 64 steps the page has 290 kB | A heat map of all hosts. Nearly all show the same waiting, and a row would be two pixels high |
+| What does a strip show? | Every cause's share of each moment | The largest cause. A starved host's time is split four ways, so it would look like any other |
+| Who keeps a finished job's records? | Each agent, as it ends, in `DRIFTSUM_TIMELINES` | The launcher: many jobs have none of ours. A default folder: only the user knows which one the hosts share, and a home that hangs would delay every job's end |
+
+Of these, only the chosen ones were built, so what I say of the others is judged from the same data. Reading 512 hosts' records of 64 steps (154 MB, copied from a real run on 128), and writing both files, took 4 s on a busy machine.
+The page was looked at in Chromium. **The trace has not been opened in Perfetto,** which could not be had here. It uses the same three kinds of event as the lab's trace.
