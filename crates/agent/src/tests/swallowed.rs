@@ -43,7 +43,7 @@ fn run_rank(token: &str, rank: u32) {
     for step in 0..20 {
         let mut buffer = vec![step + rank; 500_000];
         comm.all_reduce(&mut buffer, Op::Sum).unwrap();
-        let sum = (0..HOSTS).map(|rank| step + rank).sum();
+        let sum: u32 = (0..HOSTS).map(|rank| step + rank).sum();
         assert!(buffer.into_iter().all(|it| it == sum), "step {step}");
     }
     comm.close().unwrap();
