@@ -23,6 +23,8 @@ const MOST_DOUBLINGS: u32 = 4;
 /// If so many snapshots have not brought the rank up to date, the keepers have too little room for the records in between,
 /// and the job has to wait for a heal.
 const MOST_SNAPSHOTS: u32 = 2;
+/// Each keeper takes an iteration to decline a snapshot. If so many have, the rest would too.
+const MOST_DECLINES: u32 = 3;
 /// How much longer than the keeper's sums a record may take, for a host that counts as keeping up.
 const SLACK: Duration = Duration::from_millis(100);
 
@@ -96,6 +98,8 @@ pub(super) struct Puller<B> {
     doublings: u32,
     /// How many snapshots have been begun since the rank was last current.
     snapshots: u32,
+    /// How many keepers have made it wait for a snapshot, and then had none.
+    declines: u32,
     /// No more can be fetched until the rank has taken what is ready.
     is_paused: bool,
     is_unserved: bool,
@@ -116,6 +120,7 @@ impl<B> Puller<B> {
             last_keeper: None,
             doublings: 0,
             snapshots: 0,
+            declines: 0,
             is_paused: false,
             is_unserved: false,
             keeps_up: true,
@@ -200,12 +205,15 @@ impl<B> Puller<B> {
         let Some(current) = self.current.as_mut().filter(is_meant) else { return };
         let took = env.now.saturating_sub(current.asked);
         current.round_trip = Some(current.round_trip.map_or(took, |least| least.min(took)));
-        current.has_answered = true;
+        let has_waited = std::mem::replace(&mut current.has_answered, true);
         match answer {
             Answer::Piece { label, total, offset } => {
                 self.handle_piece(env, (label, total), offset, payload)
             }
-            Answer::Gone => self.strike(keeper),
+            Answer::Gone => {
+                self.declines += u32::from(has_waited && self.item == Item::Snapshot);
+                self.strike(keeper);
+            }
             // A heal over this link would stop the job for as long, and then slow every sum. So the rank stays out, and tries again.
             Answer::Outrun => {
                 tracing::debug!(env.rank, keeper, "a snapshot has been outrun");
@@ -219,7 +227,7 @@ impl<B> Puller<B> {
                 current.deadline = env.now + ASK_AGAIN;
                 self.is_at_head = answer == Answer::Current;
                 if matches!(self.standing(), Standing::Current { .. }) {
-                    self.snapshots = 0;
+                    (self.snapshots, self.declines) = (0, 0);
                 }
             }
         }
@@ -314,7 +322,8 @@ impl<B> Puller<B> {
     }
 
     fn choose_keeper(&mut self, keepers: &[Rank]) -> Option<Rank> {
-        if self.item == Item::Snapshot && self.snapshots >= MOST_SNAPSHOTS {
+        let is_in_vain = self.snapshots >= MOST_SNAPSHOTS || self.declines >= MOST_DECLINES;
+        if self.item == Item::Snapshot && is_in_vain {
             return None;
         }
         // The last keeper may have the record even if it has since been dropped, but it would not say that the rank is current.
