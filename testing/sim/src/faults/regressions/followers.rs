@@ -1,0 +1,173 @@
+//! A replica that was left out replays what it has missed, and returns while the others go on.
+
+use super::*;
+use crate::faults::followers::give_hooks;
+use crate::faults::launchers::launch;
+use crate::faults::run::Run;
+use crate::memory::Budget;
+use crate::program::Hooks;
+use crate::world::Launchers;
+
+const REPLAYS: &str = "a follower replays";
+const LOADS: &str = "a follower loads a snapshot";
+const IS_BACK: &str = "a follower is back, with no heal";
+const STEPS_OUT: &str = "can't catch up, and steps out";
+const GIVES_UP: &str = "a follower gives up, and asks to be healed";
+const HEALS: &str = "state moves";
+const RECORD_BYTES: u64 = 100_000;
+
+/// So many replicas of hosts with one rank each, whose iterations take 200 ms. One replica may be out.
+fn replicas(case: &mut Case, count: u32, size: u32) {
+    let ranks = Vec::from_iter(0..count * size);
+    reshape(case, &Vec::from_iter(ranks.chunks(1)), size);
+    let settings = &mut case.cluster.settings;
+    (settings.replica_size, settings.max_slowdown) = (Some(size), None);
+    settings.patience = ms(400).unwrap();
+    (case.cluster.topology.delay, case.cluster.topology.jitter) = (ms(1).unwrap(), ms(1).unwrap());
+    let program = &mut case.program;
+    (program.compute, program.compute_jitter) = (ms(200).unwrap(), ms(5).unwrap());
+    give_hooks(case, Hooks { record_bytes: RECORD_BYTES, failures: 0 }, 3);
+    let training = case.program.training.as_mut().expect("its seed is of a transactional job");
+    (training.load, training.update) = (training.load / 4, training.update / 4);
+    (training.reads_members, training.keeps_first_result) = (false, false);
+    case.schedule.clear();
+}
+
+fn has(run: &Run, mark: &str) -> bool {
+    run.marks.keys().any(|it| it.ends_with(mark))
+}
+
+/// Every run must finish, and be `right`.
+fn run(adjust: impl Fn(&mut Case), is_right: impl Fn(&Run) -> bool) -> Runs {
+    let run = |seed| {
+        let run = run_adjusted(seed, None, &adjust);
+        let rule = run.outcome.as_ref().err().map_or(Rule::Progress, |it| it.rule);
+        let is_right = run.outcome == Ok(Ending::Finished) && is_right(&run);
+        assert!(is_right, "\nbroken: {rule:?} in a regression case\nseed {seed}: {run:?}");
+        run.marks
+    };
+    Runs((FIRST_LOOP_SEED..FIRST_LOOP_SEED + 24).map(run).collect())
+}
+
+/// Stops this rank's process, or its whole host, as the others begin to compute.
+fn pause(kind: Kind, host: u32, round: u64, length_ms: u64) -> PlannedFault {
+    let (trigger, delay) = (Trigger::Vote(round), ms(100).unwrap());
+    PlannedFault { trigger, delay, rank: Some(host), ..at_once(kind, host, ms(length_ms)) }
+}
+
+#[test]
+fn a_late_replica_returns_by_records_alone_and_aborts_nothing() {
+    for (size, kind) in [(1, Kind::PauseRank), (2, Kind::PauseRank), (1, Kind::PauseHost)] {
+        let adjust = |case: &mut Case| {
+            replicas(case, 4, size);
+            case.schedule = vec![pause(kind, 1, 4, 1500)];
+        };
+        let is_right = |run: &Run| has(run, IS_BACK) && !has(run, LOADS) && run.aborts == 0;
+        run(adjust, |run| is_right(run) && !has(run, HEALS)).reach(&[REPLAYS, IS_BACK]);
+    }
+}
+
+#[test]
+fn a_newcomer_loads_a_snapshot_while_the_others_go_on() {
+    for size in [1, 2] {
+        let adjust = |case: &mut Case| {
+            replicas(case, 3, size);
+            case.schedule = vec![pause(Kind::KillRank, 1, 4, 500)];
+        };
+        run(adjust, |run| has(run, LOADS) && !has(run, HEALS)).reach(&[LOADS, REPLAYS, IS_BACK]);
+    }
+}
+
+/// Keepers have room for a snapshot and three records, and the pause lasts for twelve iterations.
+#[test]
+fn a_follower_whose_next_record_is_gone_takes_a_snapshot() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 3, 1);
+        case.cluster.budgets =
+            vec![Budget { spare_bytes: 6 * RECORD_BYTES, window_bytes: 1 << 20 }];
+        case.schedule = vec![pause(Kind::PauseHost, 1, 4, 3000)];
+    };
+    run(adjust, |run| has(run, LOADS)).reach(&[LOADS, IS_BACK]);
+}
+
+/// It must not take an iteration for each of the others to say so.
+#[test]
+fn ranks_that_make_no_records_are_healed() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 12, 1);
+        give_hooks(case, Hooks { record_bytes: RECORD_BYTES, failures: 100 }, 3);
+        case.schedule = vec![pause(Kind::PauseRank, 1, 4, 1500)];
+    };
+    let is_soon = |run: &Run| run.steps <= 18;
+    run(adjust, |run| !has(run, REPLAYS) && is_soon(run)).reach(&[GIVES_UP, HEALS]);
+}
+
+#[test]
+fn nobody_follows_if_every_rank_is_in_every_sum() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 3, 1);
+        case.cluster.settings.max_missing = 0;
+        case.schedule = vec![pause(Kind::PauseRank, 1, 4, 1500), pause(Kind::KillRank, 2, 6, 500)];
+    };
+    run(adjust, |run| !has(run, "a follower has an item")).reach(&[HEALS]);
+}
+
+/// Rank 2 returns to a stalled job, and its replica's other rank has been stopped for longer than records last. The job can't
+/// spare that one, so no clock would drop it.
+#[test]
+fn a_rank_that_is_waited_for_and_cannot_catch_up_steps_out() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 3, 2);
+        case.cluster.budgets = vec![Budget { spare_bytes: 0, window_bytes: 1 << 20 }];
+        let kill = PlannedFault { length: None, ..pause(Kind::KillRank, 5, 8, 0) };
+        case.schedule = vec![pause(Kind::PauseRank, 2, 4, 2500), kill];
+    };
+    run(adjust, |_| true).reach(&[STEPS_OUT, HEALS]);
+}
+
+/// The others wait for the silent host inside an iteration, where they make no snapshot. They can go on without that host only
+/// once the newcomer is in.
+#[test]
+fn a_newcomer_does_not_wait_for_a_snapshot_while_the_job_waits_for_it() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 5, 1);
+        let lasts = PlannedFault { length: None, ..pause(Kind::PowerCut, 3, 6, 0) };
+        case.schedule = vec![pause(Kind::KillRank, 1, 4, 1500), lasts];
+    };
+    run(adjust, |_| true).reach(&[HEALS]);
+}
+
+/// A record takes longer to fetch than an iteration does to run, and hundreds are kept.
+#[test]
+fn a_follower_that_is_no_quicker_than_the_job_gets_back_in() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 3, 1);
+        case.cluster.topology.nic_bytes_per_s.fill(4e5);
+        case.program.cycle[0].calls[0].signature.count = 10;
+        case.schedule = vec![pause(Kind::PauseRank, 1, 4, 1000)];
+    };
+    run(adjust, |_| true).reach(&[REPLAYS, IS_BACK]);
+}
+
+/// The only replica that has trained on dies, while the other is catching up. A new run then begins from the follower's state,
+/// which must not change once its agent has offered it.
+#[test]
+fn a_run_may_begin_from_a_followers_state() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 3, 1);
+        case.cluster.settings.max_missing = 2;
+        let (host_timeout, give_up_after) = (ms(8000).unwrap(), ms(8000).unwrap());
+        let (restarts_ranks, restarts_job) = (true, true);
+        launch(
+            case,
+            Launchers { spares: 0, host_timeout, give_up_after, restarts_ranks, restarts_job },
+        );
+        case.program.training.as_mut().unwrap().update = some_time(case, 1) + ms(60).unwrap();
+        let kill = |host, trigger| PlannedFault { trigger, ..pause(Kind::KillRank, host, 0, 1) };
+        let kills = [kill(0, Trigger::Replaying), kill(2, Trigger::PreviousBegins)];
+        case.schedule = [pause(Kind::PauseRank, 1, 4, 2500)].into_iter().chain(kills).collect();
+        case.schedule[2].delay = Duration::ZERO;
+    };
+    let runs = run_regression_from(FIRST_LOOP_SEED, &[Ending::StartedOver], adjust);
+    runs.reach(&[REPLAYS, "a run goes back to an older state"]);
+}
