@@ -32,9 +32,15 @@ pub(crate) struct Following {
     has_given_up: bool,
     /// It has returned once, and then found its next record gone.
     pub has_stepped_out: bool,
+    /// Its body has asked who takes part before it had any sum: since its last commit, and in that commit's attempt.
+    reads_early: [bool; 2],
 }
 
 impl Following {
+    pub fn handle_commit(&mut self) {
+        *self = Following { reads_early: [false, self.reads_early[0]], ..Following::default() };
+    }
+
     /// Whether the rank had better return as it is. The job then waits for it, which is all that lets it gain.
     pub fn chases_in_vain(&self, now: Time, patience: Duration) -> bool {
         self.chase.is_some_and(|(since, records)| records >= LONG_CHASE && now - since >= patience)
@@ -42,6 +48,17 @@ impl Following {
 }
 
 impl<I> LocalRank<I> {
+    /// It comes before the rank's gate hears of that.
+    pub fn handle_members_read(&mut self) {
+        self.following.reads_early[0] |= !self.gate.counts_on_members();
+    }
+
+    /// Whether going on without this rank would abort the attempt, as far as its own program shows. If that asks early who
+    /// takes part, then ranks that are on time have asked by now.
+    pub fn counts_on_members(&self) -> bool {
+        self.gate.counts_on_members() || self.following.reads_early[1]
+    }
+
     /// Whether the rank is listed as one that catches up by itself, is waited for, and has not done so yet.
     pub fn lacks_first_state(&self, rank: Rank, view: &View) -> bool {
         let is_listed = view.replicas.iter().any(|it| it.takes_part(rank) && it.catches_up(rank));
@@ -83,6 +100,8 @@ impl<M: Memory> LocalRanks<M> {
         let Some(local) = self.ranks.get_mut(&rank) else { return };
         local.follows = has_hooks && view.replicas.iter().any(|it| it.can_lack_one());
         let takes_part = local.is_member && view.replicas.iter().any(|it| it.takes_part(rank));
+        // One that is dropped while the job waits for it has to earn another try.
+        local.following.chase.take_if(|_| local.following.is_awaited && !takes_part);
         local.following.is_awaited =
             takes_part && (local.following.is_awaited || local.lacks_first_state(rank, view));
     }
