@@ -14,6 +14,7 @@ const IS_BACK: &str = "a follower is back, with no heal";
 const STEPS_OUT: &str = "can't catch up, and steps out";
 const GIVES_UP: &str = "a follower gives up, and asks to be healed";
 const HEALS: &str = "state moves";
+const IS_PAUSED: &str = "PauseRank during ResetLanes";
 const RECORD_BYTES: u64 = 100_000;
 
 /// So many replicas of hosts with one rank each, whose iterations take 200 ms. One replica may be out.
@@ -94,11 +95,11 @@ fn a_follower_whose_next_record_is_gone_takes_a_snapshot() {
 #[test]
 fn ranks_that_make_no_records_are_healed() {
     let adjust = |case: &mut Case| {
-        replicas(case, 12, 1);
+        replicas(case, 24, 1);
         give_hooks(case, Hooks { record_bytes: RECORD_BYTES, failures: 100 }, 3);
         case.schedule = vec![pause(Kind::PauseRank, 1, 4, 1500)];
     };
-    let is_soon = |run: &Run| run.steps <= 18;
+    let is_soon = |run: &Run| run.steps <= 30;
     run(adjust, |run| !has(run, REPLAYS) && is_soon(run)).reach(&[GIVES_UP, HEALS]);
 }
 
@@ -170,4 +171,47 @@ fn a_run_may_begin_from_a_followers_state() {
     };
     let runs = run_regression_from(FIRST_LOOP_SEED, &[Ending::StartedOver], adjust);
     runs.reach(&[REPLAYS, "a run goes back to an older state"]);
+}
+
+/// Iterations take 2 s among six replicas, so the grace is half a second. Rank 1 is late by so much in the fifth.
+fn late_by(case: &mut Case, size: u32, late_ms: u64) {
+    replicas(case, 6, size);
+    (case.cluster.settings.patience, case.program.compute) = (ms(5000).unwrap(), ms(1950).unwrap());
+    // It does nothing after the launch, but keeps the run from closing before the pause.
+    let reset = planned(Kind::Reset, Trigger::Launch, ms(14_000));
+    case.schedule = vec![reset, pause(Kind::PauseRank, 1, 4, 1900 + late_ms)];
+}
+
+#[test]
+fn a_replica_is_left_out_after_a_fraction_of_an_iteration() {
+    for size in [1, 2] {
+        let is_right = |run: &Run| run.early_views == 3 && run.aborts == 0 && !has(run, HEALS);
+        run(|case| late_by(case, size, 1200), is_right).reach(&["an attempt goes on", IS_BACK]);
+    }
+}
+
+#[test]
+fn a_replica_that_is_only_a_little_late_is_waited_for() {
+    run(|case| late_by(case, 1, 400), |run| run.early_views == 1).reach(&[IS_PAUSED]);
+}
+
+/// The rank stops once it has had its first sum, so going on without it would throw an iteration away.
+#[test]
+fn a_replica_is_waited_for_longer_if_its_drop_would_abort_the_attempt() {
+    let adjust = |case: &mut Case| {
+        late_by(case, 1, 0);
+        lengthen_iterations(case);
+        let (trigger, delay) = (Trigger::Call(1, 0, 5), ms(40).unwrap());
+        case.schedule[1] = PlannedFault { trigger, delay, ..pause(Kind::PauseRank, 1, 0, 1800) };
+    };
+    run(adjust, |run| run.early_views == 1).reach(&[IS_PAUSED]);
+}
+
+#[test]
+fn a_rank_without_hooks_gets_all_of_patience() {
+    let adjust = |case: &mut Case| {
+        late_by(case, 1, 3500);
+        case.program.training.as_mut().unwrap().hooks = None;
+    };
+    run(adjust, |run| run.early_views == 1).reach(&[IS_PAUSED]);
 }
