@@ -64,6 +64,7 @@ nav:
       - PyTorch: docs/guide/pytorch.md
       - Checkpoints: docs/guide/checkpoints.md
       - Replica: docs/guide/replica.md
+      - Followers: docs/guide/followers.md
       - The contract: docs/guide/contract.md
       - Training frameworks: docs/guide/frameworks.md
       - C: docs/guide/c.md

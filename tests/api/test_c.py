@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -58,6 +59,14 @@ def test_a_program_resumes_from_its_jobs_own_checkpoint(build, tmp_path):
     settings = {"replica_size": 1, "checkpoints": tmp_path / "saved", "checkpoint_every": "1ns"}
     outputs = [run_together([*launcher, count], **settings) for count in (20, 40, 1)]
     assert [it.count("from the start") for it in outputs] == [2, 0, 0], outputs
+
+
+def test_a_late_rank_replays_the_updates_that_it_has_missed(build, tmp_path):
+    launcher = ["driftsum", "run", "-n2", build("crates/capi/tests/follow.c", "cc", "-std=c11")]
+    settings = {"replica_size": 1, "max_missing": 1, "patience": "3s"}
+    output = run_together([*launcher, tmp_path / "gone on"], **settings)
+    totals, replays = zip(*re.findall(r"total (\d+), replays (\d+)", output), strict=True)
+    assert len(totals) == 2 and totals[0] == totals[1] and sum(map(int, replays)) > 0, output
 
 
 def test_the_report_names_a_slow_nic(build, tmp_path):
