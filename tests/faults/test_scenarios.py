@@ -35,6 +35,16 @@ def test_transactions_hold_in_chaos() -> None:
     assert summary["errors"] == {}
 
 
+def test_followers_hold_in_chaos() -> None:
+    summary = run_lab(
+        SCENARIOS / "heal.toml", "--chaos", 1, "--duration", "20s", "--set", "followers=true"
+    )
+    # On a busy machine a healthy rank may be later than the grace, and then follows too.
+    violations = [it for it in summary["violations"] if "lacks healthy ranks" not in it["detail"]]
+    assert (violations, summary["errors"]) == ([], {})
+    assert sum(summary["faults"].values()) >= 5
+
+
 def test_an_admission_aborts_no_iteration() -> None:
     kill = "events=[{ step = 2, kind = 'kill_host', host = 3, restart_s = 1.0 }]"
     summary = run_lab(

@@ -34,6 +34,8 @@ class TransactionalRank(Rank):
         if not self.world.joined_late:
             data.fill(self.ballast, self.pattern)
         self.world.share_state(lambda: (self.fold, self.ballast), self.load)
+        if plan["followers"]:
+            self.world.share_updates(self.results, self.replay)
         self.idle_since = time.monotonic()
         self.reports: Sequence[Report] = ()
         self.buffers: list[Floats] = []
@@ -96,8 +98,20 @@ class TransactionalRank(Rank):
 
     def update(self) -> None:
         self.attempt["at"] = time.monotonic()
-        for report, buffer in zip(self.reports, self.buffers, strict=True):
-            bits = (buffer if report.result is None else report.result)[: data.PERIOD]
+        self.add_to_fold(self.results())
+
+    def results(self) -> list[Floats]:
+        """All of them, since a real update reads all of its gradients."""
+        pairs = zip(self.reports, self.buffers, strict=True)
+        return [buffer if report.result is None else report.result for report, buffer in pairs]
+
+    def replay(self, results: list[Floats]) -> None:
+        assert not any(map(data.stray, results)), "a wrong record"
+        self.add_to_fold(results)
+
+    def add_to_fold(self, results: list[Floats]) -> None:
+        for result in results:
+            bits = result[: data.PERIOD]
             self.fold *= 3
             self.fold[: len(bits)] += bits.view(np.uint32)
 

@@ -99,6 +99,7 @@ impl<'a> Ranks<'a> {
             "persist": scenario.expect == Expect::Survivors,
             "lockstep": scenario.is_in_lockstep(),
             "transactions": scenario.transactions,
+            "followers": scenario.followers,
             "state_bytes": scenario.state_bytes.unwrap_or(scenario.step_bytes(0)),
             "lateness": lateness.collect::<Vec<_>>(),
         })

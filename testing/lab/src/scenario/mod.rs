@@ -58,6 +58,8 @@ pub struct Scenario {
     pub replicas: Option<usize>,
     pub transactions: bool,
     pub state_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "is_true")]
+    pub followers: bool,
     pub shared_buffers: bool,
     pub compute_ms: f64,
     pub seed: u64,
@@ -145,6 +147,7 @@ impl Default for Scenario {
             replicas: None,
             transactions: false,
             state_bytes: None,
+            followers: true,
             shared_buffers: false,
             compute_ms: 100.0,
             seed: 1,
@@ -302,6 +305,10 @@ fn require(holds: bool, rule: &str) -> std::result::Result<(), String> {
 
 fn is_one(count: &usize) -> bool {
     *count == 1
+}
+
+fn is_true(value: &bool) -> bool {
+    *value
 }
 
 fn is_jumbo(mtu: &u32) -> bool {
