@@ -246,6 +246,35 @@ def test_a_retry_with_a_copy_is_refused_after_a_short_wait(job, then):
     assert job[0].run(go_on) == job[1].result() == 20
 
 
+def test_only_what_may_be_a_retry_is_refused_after_a_short_wait(job):
+    def time_out(_):
+        # The first bucket ends, but the program never asks for it.
+        dist.all_reduce(torch.ones(5), async_op=True).wait()
+        MEMORY.works = [dist.all_reduce(torch.ones(it), async_op=True) for it in (3, 4)]
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.works[1].wait(timedelta(milliseconds=100))
+
+    def go_on(_):
+        for _ in range(2):
+            for size in 3, 4:
+                with pytest.raises(driftsum.ConfigError, match="has used no step"):
+                    dist.all_reduce(torch.ones(size))
+            dist.all_reduce(loss := torch.ones(5))
+        MEMORY.works[1].wait()
+        dist.all_reduce(bucket := torch.ones(3))
+        return values(loss, bucket)
+
+    def sum_ones(*sizes):
+        return lambda _: [dist.all_reduce(torch.ones(it)) for it in sizes]
+
+    job[1].start(sum_ones(5, 3))
+    job[0].run(time_out)
+    job[1].result()
+    job[1].start(sum_ones(4, 5, 5, 3))
+    assert job[0].run(go_on) == [[2], [2]]
+    job[1].result()
+
+
 def test_a_body_may_start_an_operation_after_a_short_wait(launch):
     def attempt(_):
         tensors = [torch.ones(4), torch.ones(4)]

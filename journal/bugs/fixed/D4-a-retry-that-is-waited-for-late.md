@@ -11,7 +11,9 @@
 **Fix.** The right program is no longer served. While a call is unclaimed, its group refuses every new call with `ConfigError`, and that uses no step. The code that withheld inputs is gone, with its three timers.
 Inside an iteration nothing changes: an attempt can't commit without its unclaimed calls, so a retry does no harm there.
 
-PyTorch's `Work.wait(timeout)` had the same hole, since the library never hears of that limit. The backend refused only an operation with the same tensor. It now refuses any from the thread that got the error, until that waits again (`test_a_retry_with_a_copy_is_refused_after_a_short_wait`).
+PyTorch's `Work.wait(timeout)` had the same hole, since the library never hears of that limit. The backend refused only an operation with the same tensor. We then refused every operation from the thread that got the error, which broke scripts that are right on Gloo: one gives a bucket a short wait, and sums its loss meanwhile.
+Now the backend refuses an operation of the same size as *any* whose result the program has yet to ask for, until the thread waits again. That covers the retry of all buckets below (`test_only_what_may_be_a_retry_is_refused_after_a_short_wait`).
+A script that repeats an operation which it has *seen succeed* is not refused, as on Gloo and NCCL. No rule could: "bucket 2 times out, so repeat bucket 1" makes the same calls as "the bucket times out, so sum the loss".
 
 **What lost.** Refusing only a call of the unclaimed one's size breaks fewer programs, but is not sound. A program that waits only for its last bucket, and then retries all of them, begins with a call of another size. The old rule missed that too.
 

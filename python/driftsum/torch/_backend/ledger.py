@@ -43,8 +43,8 @@ class Ledger:
         self.unfinished: dict[Task, None] = {}
         self.stopped: dict[object, BaseException] = {}
         """The lines that make no more calls, which this keeps alive, and why."""
-        self.left: dict[object, tuple[int, int]] = {}
-        """By line: the `number` of the operation whose short wait has run out, and the thread."""
+        self.left: dict[object, tuple[range, int]] = {}
+        """By line, after a short wait ran out: the operations from there on, and the thread."""
         self.told_at = -1
         """The program has last got an error after starting the operations up to this `number`."""
         self.waiters = 0

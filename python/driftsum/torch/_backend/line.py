@@ -49,6 +49,8 @@ class Line:
         self._is_going_on = self._has_timed_out = False
         self._unfinished: dict[Task, None] = {}
         self._written = Written()
+        # By size, the `number` of the latest operation whose result the program has yet to ask for.
+        self._unseen: dict[int, int] = {}
 
     @property
     def timeout_s(self) -> float:
@@ -63,8 +65,8 @@ class Line:
             thread.is_busy = True
             with self.ledger.lock:
                 self._take_place(place)
-                self._refuse_a_retry()
-                task.number = self.latest = place[-1]
+                self._refuse_a_retry(size := sum(it.numel() for it in task.inputs or task.outputs))
+                task.number = self.latest = self._unseen[size] = place[-1]
                 self.started += 1
                 if not self._unfinished:
                     self._written = Written()
@@ -173,7 +175,7 @@ class Line:
         """
         ledger = self.ledger
         with ledger.lock:
-            if is_direct and ledger.left:
+            if is_direct and self._unseen:
                 self.note_wait(task)
             if not (error := error or ledger.take_lost(task)):
                 return
@@ -234,13 +236,18 @@ class Line:
 
     def note_wait(self, task: Task) -> None:
         """The program is after this operation's result, and so after those of earlier ones."""
-        if (left := self.ledger.left.get(self)) and task.number >= left[0]:
-            self.ledger.left.pop(self, None)
+        with self.ledger.lock:
+            if (left := self.ledger.left.get(self)) and task.number not in left[0]:
+                self._unseen = {size: it for size, it in self._unseen.items() if it != task.number}
+            else:
+                self._unseen = {size: it for size, it in self._unseen.items() if it > task.number}
+                self.ledger.left.pop(self, None)
 
-    def _refuse_a_retry(self) -> None:
+    def _refuse_a_retry(self, size: int) -> None:
         """The library hears nothing of a `Work.wait` with a limit. No retry can commit."""
         left = self.ledger.left.get(self)
-        if left and left[1] == threading.get_ident() and not self.channel.is_in_block():
+        may_be_retry = left and left[1] == threading.get_ident() and size in self._unseen
+        if may_be_retry and not self.channel.is_in_block():
             raise driftsum.ConfigError(_NOT_MADE)
 
     def _take_place(self, place: tuple[int, ...]) -> None:

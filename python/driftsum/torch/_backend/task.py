@@ -220,7 +220,8 @@ class Task:
         except BaseException as cause:
             self._dismiss(told.put, cause)
             if isinstance(cause, queue.Empty):
-                self._ledger.left[self.line] = self.number, threading.get_ident()
+                numbers = range(self.number, self.line.latest + 1)
+                self._ledger.left[self.line] = numbers, threading.get_ident()
                 self.line.note_timeout()
                 text = f"the operation has not completed in {leave_after_s:g} s, and goes on"
                 raise driftsum.Timeout(text) from None
