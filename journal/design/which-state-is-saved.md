@@ -51,6 +51,10 @@ We also weighed these, and built none:
 - **Keep a copy from each entry.** It is always right, and loses one commit at most. But it costs every step of every job 0.2 s a GB.
 - **Take the CRC at every commit.** It serves both twins. But by arithmetic a pass over the state costs 1 to 2% of a step on CPUs, and far more if `save` copies from a GPU. That is hours in a week, to spare ten minutes in a rare pre-emption. A budget that is small enough would cover only toy states.
 
+The third row's twin is a script that 0.2.0 served, so we looked again for a way to serve both. The only evidence is what `save` gave right after `update`, and that must be taken before anybody knows of a pre-emption.
+A budget of 0.5% of the time would cover most jobs on CPUs. But `save` would then run in healthy jobs between `update` and the lines after the block. One that packs into the body's buffer, as in PA3 itself, would change what those lines log or decide.
+That is a wrong answer with no fault, to spare at most `checkpoint_every` after two faults at once. So the loss stays, and `copies/uncaught_error_in_an_evaluation_saves_nothing.py` is expected to fail.
+
 Four reproducers had such a twin, and lost their last commits with the new rule: SV5's two, Z5's and one of VW1's. Each now takes the upgrade step.
 
 Other rules fail too:

@@ -668,3 +668,5 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
 - [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
 - [The launcher misses a rank's exit, and never ends](the-launcher-misses-a-ranks-exit.md)
+- [If a host is cut off in a vote and the whole job is then pre-empted, its shards may not make a checkpoint](RL3-a-cut-off-voter-saves-another-iteration.md)
+- [A metric that validation updates and never resets loses a rank's part at a kill as an epoch starts](RM4-a-validations-total-loses-a-rank-at-an-epochs-start.md)

@@ -7,7 +7,6 @@
 - [A job doesn't go back just after a rank has finished early](K20-nfs-hides-the-newest-checkpoint.md)
 - [Under an adapter, or after a `break`, a `stop()` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
 - [After its agent's death, a pre-empted voter doesn't save while another shard's only host is silent](RK3-a-voter-with-a-new-agent-waits-for-a-silent-shard.md)
-- [If a host is cut off in a vote and the whole job is then pre-empted, its shards may not make a checkpoint](RL3-a-cut-off-voter-saves-another-iteration.md)
 - [With no checkpoints, a rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
 - [A rank that waits for its own SIGTERM handler may never get the signal](Z5-a-rank-waits-for-its-deferred-handler.md)
 - [A restart after a drain may need `evict`](Q1-a-restart-after-a-drain-may-need.md)
@@ -42,7 +41,6 @@
 - [A metric over 8 MiB, or 256 MiB on all ranks together, lacks a lost rank's part](K10-a-metric-lacks-a-lost-ranks-part.md)
 - [An `on_save_checkpoint` that adds tensors and writes files runs once more, at the end of `fit`](AD2-lightning-save-hook-runs-in-every-step.md)
 - [Over 16 MiB, a new rank other than 0 gets another's average of a buffer](HK12-a-new-rank-gets-anothers-average-of-a-buffer.md)
-- [A metric that validation updates and never resets loses a rank's part at a kill as an epoch starts](RM4-a-validations-total-loses-a-rank-at-an-epochs-start.md)
 - [Under Accelerate, a loader's length may not fit a pass](F6-a-loaders-length-may-not-fit-its-pass.md)
 - [Under Accelerate, a resumed script's next phase may pass for more epochs of the last](F8-the-next-phase-may-pass-for-more-epochs.md)
 - [Under Accelerate, a job that ends just after a save that follows `break` resumes inside the finished epoch](U2-a-job-that-ends-just-after-a-break-and-a-save.md)

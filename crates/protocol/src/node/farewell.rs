@@ -25,6 +25,9 @@ const HEIR_WITHIN: Duration = Duration::from_secs(2);
 /// How often a host that has to leave tries a save again.
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 
+/// How often it tells a rank to give up that still waits in a call between iterations.
+const HURRY_EVERY: Duration = Duration::from_secs(1);
+
 /// What has been done about one rank's copy of one state.
 #[derive(Default)]
 pub(super) struct Rescue {
@@ -36,9 +39,10 @@ pub(super) struct Rescue {
     asks_since: Option<Time>,
     ask_at: Time,
     questions: usize,
-    has_given_up: bool,
+    hurried_at: Option<Time>,
     has_told_heirs: bool,
     asked_to_save_at: Option<Time>,
+    saved_at: Option<Time>,
     /// The rank is local, and will end with another host of its replica.
     parting: Option<Parting>,
     /// The rank is on such another host, which has last said this.
@@ -267,10 +271,13 @@ impl<M: Memory> Node<M> {
         let tries_again = (self.farewell.is_held() || rescue.parting.is_some_and(|it| it.is_held))
             && local.saving.has_made(state);
         let must_give_up = local.gate.is_in_attempt() || is_stuck;
+        // A rank forgets a word that comes with its vote's outcome, since that is progress. Its next call may wait again.
+        let may_have_forgotten = is_stuck && local.gate.holding().vote.is_none();
         if must_give_up
             && (local.state == RankState::Running || local.has_stray_vote())
-            && !std::mem::replace(&mut rescue.has_given_up, true)
+            && rescue.hurried_at.is_none_or(|at| may_have_forgotten && at + HURRY_EVERY <= now)
         {
+            rescue.hurried_at = Some(now);
             tracing::debug!(rank, "has a rank give its attempt up, so that it can save");
             match local.gate.holding().vote {
                 Some(to) if local.is_member => self.refuse_commit(now, rank, to),
@@ -281,7 +288,9 @@ impl<M: Memory> Node<M> {
             self.ranks.notify(rank, Notice::GiveUp);
         } else if local.gate.is_in_attempt() && !is_stuck {
         } else if local.saving.has_saved(state) {
-            return Safety::Safe;
+            if !self.awaits_other_files(now, rank, state) {
+                return Safety::Safe;
+            }
         } else if local.saving.is_busy() {
         } else if rescue.asked_to_save_at.is_some() && !tries_again {
             return Safety::Unsafe(format!("rank {rank} could not save its shard. See its log"));
@@ -291,6 +300,21 @@ impl<M: Memory> Node<M> {
             self.ranks.ask_to_save(rank);
         }
         Safety::Saving
+    }
+
+    /// Whether a rank that has saved in its vote should stay. If the vote has committed, the other shards' files are of the next
+    /// state, and [it must follow them](Self::settle_votes_by_files). Their writers may begin a little later than it, or never.
+    fn awaits_other_files(&mut self, now: Time, rank: Rank, state: StateName) -> bool {
+        let shards = self.config.settings.replica_size.unwrap_or(1);
+        let vote = self.ranks.get(rank).and_then(|it| it.gate.holding().vote);
+        let files = self.membership.files().map_or(&[][..], |it| it.entries());
+        let is_whole = files.iter().any(|it| it.state == state && it.shards.len() == shards);
+        let has_begun = files.iter().any(|it| Some(it.state) == vote && it.shards.is_empty());
+        if vote.is_none() || shards == 1 || is_whole || !self.farewell.is_held() {
+            return false;
+        }
+        let saved_at = *self.rescue_of(rank, state).saved_at.get_or_insert(now);
+        has_begun || now < saved_at + self.config.settings.patience
     }
 
     /// Aborts a rank's vote here and now, if that is still up to this host. The rank then saves as it enters, which any can.

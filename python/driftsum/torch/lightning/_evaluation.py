@@ -121,6 +121,8 @@ class Evaluation:
             return result
 
         def commit_and_log(metrics: Any) -> None:
+            if self.driver and not self.driver.is_over:
+                self.metrics.share()
             commit()
             self._absent = []
             log(metrics)

@@ -1,15 +1,0 @@
-# A metric that validation updates and never resets loses a rank's part at a kill as an epoch starts
-
-Status: open. It was found too late for a fix to be tried and tested.
-
-**Found by** an independent check of the repairs to the adapters. d2df974d has it too.
-
-**How it shows.** Three validations of 16 rows are counted as 32, with a warning and exit 0. A `MinMaxMetric` loses its inner metric's part in the same way, and the replacement also its extremes, so the ranks disagree on `max`.
-
-**When.** One kill in `on_train_epoch_start`, after a validation has committed.
-
-**Cause, from reading.** Metrics are shared before a training step's commit, but not before a validation's (`commit_and_log` in `lightning/_evaluation.py`). The next exchange follows hooks that can't be repeated, and drops the lost rank's copy as changed.
-
-**Fix to try.** Share the metrics before a validation's commit. Give a replacement without a copy the donor's `min_val` and `max_val`.
-
-**Test.** `tests/reproducers/scripts/lightning_validation_total_loses_a_rank_at_an_epochs_start.py`, an expected failure.
