@@ -34,11 +34,26 @@ pub(crate) struct Following {
     pub has_stepped_out: bool,
     /// Its body has asked who takes part before it had any sum: since its last commit, and in that commit's attempt.
     reads_early: [bool; 2],
+    /// For so many more commits it may be late because it copies its state.
+    copies_for: u8,
 }
 
 impl Following {
     pub fn handle_commit(&mut self) {
-        *self = Following { reads_early: [false, self.reads_early[0]], ..Following::default() };
+        let (reads_early, copies_for) =
+            ([false, self.reads_early[0]], self.copies_for.saturating_sub(1));
+        *self = Following { reads_early, copies_for, ..Following::default() };
+    }
+
+    /// The rank is to copy its state as it next enters, for a checkpoint or a snapshot. If it were dropped for that, another
+    /// rank would be asked in its place, and be as late.
+    pub fn expect_copy(&mut self) {
+        self.copies_for = 2;
+    }
+
+    /// Whether the job waits for the rank on purpose: to copy its state, or to replay the last iteration.
+    pub fn is_excused(&self) -> bool {
+        self.is_awaited || self.copies_for > 0
     }
 
     /// Whether the rank had better return as it is. The job then waits for it, which is all that lets it gain.

@@ -96,6 +96,7 @@ impl<M: Memory> LocalRanks<M> {
         let Some(local) = self.ranks.get_mut(&rank) else { return };
         if matches!(local.state, RankState::Starting | RankState::Running) {
             local.saving.unanswered += 1;
+            local.following.expect_copy();
             self.notices.push_back((rank, Notice::Save));
         }
     }
@@ -150,6 +151,7 @@ impl<M: Memory> LocalRanks<M> {
         let Some(local) = self.ranks.get_mut(&rank) else { return };
         let since = local.writing_since.unwrap_or(now);
         local.writing_since = is_writing.then_some(since);
+        local.following.expect_copy();
         if now - since < timeout / 2 || !is_writing {
             local.free_since = now;
         }
