@@ -13,7 +13,8 @@ use crate::trace::mark;
 impl<M: Simulated> Process<M> {
     /// Its agent has sent it something that leads to this state. Like an `update`, that is due from now on.
     pub fn expect_replay(&mut self, to: StateName) {
-        self.due = Some(to).filter(|_| matches!(self.activity, Activity::Entering));
+        self.due =
+            Some(to).filter(|_| matches!(self.activity, Activity::Entering | Activity::Copying(_)));
     }
 
     /// The state that it will have once it has replayed what it was sent.

@@ -17,7 +17,7 @@ use driftsum_protocol::client::{
 use driftsum_protocol::iteration::Attempt;
 use driftsum_protocol::local::{Notice, Request};
 use driftsum_protocol::{
-    GroupId, Holding, Incarnation, Label, Listing, Rank, Signature, StateName, Step, Time,
+    GroupId, Holding, Incarnation, Item, Label, Listing, Rank, Signature, StateName, Step, Time,
 };
 use driftsum_simnet::Rng;
 
@@ -86,6 +86,8 @@ enum Activity {
     Updating,
     /// It applies a record or a snapshot, as it enters.
     Replaying,
+    /// It makes a snapshot of this state, as it enters.
+    Copying(StateName),
     /// It has been told that there will be no more iterations.
     Denied,
 }
@@ -380,6 +382,10 @@ impl<M: Simulated> Process<M> {
             Activity::CopyingOut(part) => self.activity = Activity::Calling(part),
             Activity::Loading => self.load(now, program),
             Activity::Updating => self.update(now, program),
+            Activity::Copying(state) => {
+                self.make(Item::Snapshot, state, program);
+                self.activity = Activity::Entering;
+            }
             Activity::Replaying => self.end_replay(now, program),
             activity => unreachable!("no alarm is set while {activity:?}"),
         }

@@ -3,7 +3,7 @@
 use driftsum_protocol::client::{Cause, Entered, Need, Progress};
 use driftsum_protocol::iteration::{self, Attempt, Entry, Heal, Stage};
 use driftsum_protocol::{
-    Collective, DataType, Epoch, Fault, Ranks, Signature, StateName, Step, Time,
+    Collective, DataType, Epoch, Fault, Item, Ranks, Signature, StateName, Step, Time,
 };
 
 use super::client::note_timeout;
@@ -80,6 +80,11 @@ impl<M: Simulated> Process<M> {
         let begin = || self.client.begin_entering(now, None).expect("no block is open");
         let entering = self.entering.get_or_insert_with(begin);
         match self.client.poll_entering(now, entering) {
+            Ok(Progress::Needs(Need::Make(Item::Snapshot, to))) => {
+                let copy = program.training.as_ref().expect("it trains").load;
+                self.busy_until(Activity::Copying(to), now + copy);
+                return true;
+            }
             Ok(Progress::Needs(Need::Make(item, to))) => {
                 self.make(item, to, program);
                 return true;

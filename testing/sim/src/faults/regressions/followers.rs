@@ -132,10 +132,9 @@ fn a_rank_that_is_waited_for_and_cannot_catch_up_steps_out() {
 fn a_newcomer_does_not_wait_for_a_snapshot_while_the_job_waits_for_it() {
     let adjust = |case: &mut Case| {
         replicas(case, 5, 1);
-        let lasts = PlannedFault { length: None, ..pause(Kind::PowerCut, 3, 6, 0) };
-        case.schedule = vec![pause(Kind::KillRank, 1, 4, 1500), lasts];
+        case.schedule = vec![pause(Kind::KillRank, 1, 4, 1500), pause(Kind::PauseHost, 3, 6, 8000)];
     };
-    run(adjust, |_| true).reach(&[HEALS]);
+    run(adjust, |run| has(run, "sim: a view evicts a live host")).reach(&[HEALS]);
 }
 
 /// A record takes longer to fetch than an iteration does to run, and hundreds are kept.
@@ -214,4 +213,16 @@ fn a_rank_without_hooks_gets_all_of_patience() {
         case.program.training.as_mut().unwrap().hooks = None;
     };
     run(adjust, |run| run.early_views == 1).reach(&[IS_PAUSED]);
+}
+
+/// Each donor in turn would be dropped for the time that its copy takes.
+#[test]
+fn a_donor_is_not_left_out_for_making_a_snapshot() {
+    let adjust = |case: &mut Case| {
+        late_by(case, 1, 0);
+        case.cluster.settings.max_missing = 3;
+        case.program.training.as_mut().unwrap().load = ms(1500).unwrap();
+        case.schedule[1] = pause(Kind::KillRank, 1, 4, 100);
+    };
+    run(adjust, |run| !has(run, "sim: a view drops a live rank")).reach(&[LOADS, IS_BACK]);
 }
