@@ -6,6 +6,7 @@ use crate::faults::launchers::launch;
 use crate::faults::run::Run;
 use crate::memory::Budget;
 use crate::program::Hooks;
+use crate::rank::Exception;
 use crate::world::Launchers;
 
 const REPLAYS: &str = "a follower replays";
@@ -13,6 +14,7 @@ const LOADS: &str = "a follower loads a snapshot";
 const IS_BACK: &str = "a follower is back, with no heal";
 const STEPS_OUT: &str = "can't catch up, and steps out";
 const GIVES_UP: &str = "a follower gives up, and asks to be healed";
+const GOES_BACK: &str = "a run goes back to an older state";
 const HEALS: &str = "state moves";
 const IS_PAUSED: &str = "PauseRank during ResetLanes";
 const RECORD_BYTES: u64 = 100_000;
@@ -38,12 +40,17 @@ fn has(run: &Run, mark: &str) -> bool {
     run.marks.keys().any(|it| it.ends_with(mark))
 }
 
-/// Every run must finish, and be `right`.
+/// Every run must finish, and be right.
 fn run(adjust: impl Fn(&mut Case), is_right: impl Fn(&Run) -> bool) -> Runs {
+    run_to(Ending::Finished, adjust, is_right)
+}
+
+/// The same, but a run may also come to this `ending`.
+fn run_to(ending: Ending, adjust: impl Fn(&mut Case), is_right: impl Fn(&Run) -> bool) -> Runs {
     let run = |seed| {
         let run = run_adjusted(seed, None, &adjust);
         let rule = run.outcome.as_ref().err().map_or(Rule::Progress, |it| it.rule);
-        let is_right = run.outcome == Ok(Ending::Finished) && is_right(&run);
+        let is_right = [Ok(Ending::Finished), Ok(ending)].contains(&run.outcome) && is_right(&run);
         assert!(is_right, "\nbroken: {rule:?} in a regression case\nseed {seed}: {run:?}");
         run.marks
     };
@@ -149,27 +156,45 @@ fn a_follower_that_is_no_quicker_than_the_job_gets_back_in() {
     run(adjust, |_| true).reach(&[REPLAYS, IS_BACK]);
 }
 
-/// The only replica that has trained on dies, while the other is catching up. A new run then begins from the follower's state,
-/// which must not change once its agent has offered it.
+/// Rank 1 is left behind, and then both other hosts lose their state. So a new run begins from whatever rank 1 has.
+fn lose_all_but_a_follower(case: &mut Case, pause_ms: u64, kill: Kind, trigger: Trigger) {
+    replicas(case, 3, 1);
+    case.cluster.settings.max_missing = 2;
+    let (host_timeout, give_up_after) = (ms(8000).unwrap(), ms(8000).unwrap());
+    let (restarts_ranks, restarts_job) = (true, true);
+    launch(
+        case,
+        Launchers { spares: 0, host_timeout, give_up_after, restarts_ranks, restarts_job },
+    );
+    let kill = |host, trigger| PlannedFault { trigger, ..pause(kill, host, 0, 100) };
+    let kills = [kill(0, trigger), kill(2, Trigger::PreviousBegins)];
+    case.schedule = [pause(Kind::PauseRank, 1, 4, pause_ms)].into_iter().chain(kills).collect();
+    case.schedule[2].delay = Duration::ZERO;
+}
+
+fn run_going_back(adjust: impl Fn(&mut Case)) -> Runs {
+    run_to(Ending::StartedOver, adjust, |_| true)
+}
+
 #[test]
-fn a_run_may_begin_from_a_followers_state() {
-    let adjust = |case: &mut Case| {
-        replicas(case, 3, 1);
-        case.cluster.settings.max_missing = 2;
-        let (host_timeout, give_up_after) = (ms(8000).unwrap(), ms(8000).unwrap());
-        let (restarts_ranks, restarts_job) = (true, true);
-        launch(
-            case,
-            Launchers { spares: 0, host_timeout, give_up_after, restarts_ranks, restarts_job },
-        );
-        case.program.training.as_mut().unwrap().update = some_time(case, 1) + ms(60).unwrap();
-        let kill = |host, trigger| PlannedFault { trigger, ..pause(Kind::KillRank, host, 0, 1) };
-        let kills = [kill(0, Trigger::Replaying), kill(2, Trigger::PreviousBegins)];
-        case.schedule = [pause(Kind::PauseRank, 1, 4, 2500)].into_iter().chain(kills).collect();
-        case.schedule[2].delay = Duration::ZERO;
-    };
-    let runs = run_regression_from(FIRST_LOOP_SEED, &[Ending::StartedOver], adjust);
-    runs.reach(&[REPLAYS, "a run goes back to an older state"]);
+fn a_run_may_begin_from_a_state_that_a_follower_has_replayed() {
+    let runs = run_going_back(|case| {
+        lose_all_but_a_follower(case, 2500, Kind::KillRank, Trigger::Replaying);
+        case.program.training.as_mut().unwrap().update = ms(60).unwrap();
+    });
+    runs.reach(&[REPLAYS, GOES_BACK]);
+}
+
+/// Its agent has fetched records, and the rank wakes just as the agents consent to the new run.
+#[test]
+fn a_follower_keeps_the_state_that_its_agent_has_offered() {
+    let runs = run_going_back(|case| {
+        lose_all_but_a_follower(case, 20_000, Kind::KillHost, Trigger::Vote(8));
+        case.cluster.topology.delay = ms(10).unwrap();
+        let trigger = Trigger::Consent { count: 6, heals: true };
+        case.schedule.push(planned(Kind::Raise(Exception::VoteTimesOut), trigger, ms(1)));
+    });
+    runs.reach(&["a follower has an item", GOES_BACK]);
 }
 
 /// Iterations take 2 s among six replicas, so the grace is half a second. Rank 1 is late by so much in the fifth.
