@@ -29,7 +29,8 @@ impl Grace {
         self.times.drain(..self.times.len().saturating_sub(SAMPLES));
     }
 
-    /// The grace among so many replicas, if the attempt can go on without the late one. It is unknown at first.
+    /// The grace among so many replicas, if the attempt can go on without the late one. It is unknown until two
+    /// iterations have committed, since the first may also compile.
     pub fn among(&self, replicas: u32) -> Option<Duration> {
         Some(self.iteration()?.mul_f32(SHARES / replicas.max(1) as f32).max(LEAST))
     }
@@ -41,9 +42,9 @@ impl Grace {
     }
 
     fn iteration(&self) -> Option<Duration> {
-        let mut times = <[Duration; SAMPLES]>::try_from(Vec::from(self.times.clone())).ok()?;
+        let mut times = Vec::from(self.times.clone());
         times.sort_unstable();
-        Some(times[SAMPLES / 2])
+        times.get(times.len().saturating_sub(1) / 2).copied()
     }
 }
 
@@ -59,7 +60,8 @@ mod tests {
 
     #[test]
     fn the_grace_is_a_share_of_a_usual_iteration() {
-        assert_eq!(after(&[(0, 0), (1, 8), (2, 16)]).among(4), None);
+        assert_eq!(after(&[(0, 0)]).among(4), None);
+        assert_eq!(after(&[(0, 0), (1, 8), (2, 60)]).among(4), Some(Duration::from_secs(3)));
         let grace = after(&[(0, 0), (1, 8), (2, 68), (3, 76)]);
         assert_eq!([4, 512].map(|it| grace.among(it)), [Duration::from_secs(3), LEAST].map(Some));
     }

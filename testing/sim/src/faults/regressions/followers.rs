@@ -251,3 +251,15 @@ fn a_donor_is_not_left_out_for_making_a_snapshot() {
     };
     run(adjust, |run| !has(run, "sim: a view drops a live rank")).reach(&[LOADS, IS_BACK]);
 }
+
+/// Rank 1 has asked to return by the time that rank 2 is dropped, in the next iteration.
+#[test]
+fn a_return_does_not_abort_the_attempt_that_another_drop_interrupts() {
+    let adjust = |case: &mut Case| {
+        late_by(case, 1, 1200);
+        case.cluster.settings.max_missing = 2;
+        case.schedule.push(pause(Kind::PauseRank, 2, 5, 3100));
+    };
+    let is_right = |run: &Run| run.aborts == 0 && run.missing.contains(&vec![1, 2]);
+    run(adjust, is_right).reach(&["an attempt goes on", IS_BACK]);
+}
