@@ -123,7 +123,7 @@ impl<B> Puller<B> {
             declines: 0,
             is_paused: false,
             is_unserved: false,
-            keeps_up: true,
+            keeps_up: false,
             sums: Duration::ZERO,
         }
     }

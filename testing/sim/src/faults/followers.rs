@@ -25,8 +25,10 @@ pub fn draw(rng: &mut Rng) -> Case {
     };
     let case = std::iter::repeat_with(|| draw(rng)).find(has_replicas);
     let mut case = case.expect("there is always another");
+    // A host that has stepped out as too slow waits for up to ten minutes to see a record come as quickly as the sums went.
+    let most_bytes = if case.cluster.settings.max_slowdown.is_some() { 1 << 16 } else { 1 << 21 };
     let hooks = Hooks {
-        record_bytes: rng.log_uniform(1, 1 << 21),
+        record_bytes: rng.log_uniform(1, most_bytes),
         failures: rng.pick(&[0, 0, 0, 0, 0, 10, 100]),
     };
     give_hooks(&mut case, hooks, rng.pick(&[1, 2, 4, 8, 20]));
