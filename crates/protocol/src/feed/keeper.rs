@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::pace::Pace;
 use crate::local::FeedNotice;
 use crate::wire::feed::Answer;
 use crate::{Item, Label, StateName};
@@ -67,8 +68,7 @@ pub(super) struct Keeper<I> {
     has_entered: bool,
     /// The rank is making the record after this state.
     due: Option<StateName>,
-    /// Its total time in calls when it last asked to enter.
-    in_calls: Duration,
+    pub pace: Pace,
 }
 
 impl<I> Keeper<I> {
@@ -84,7 +84,7 @@ impl<I> Keeper<I> {
             told: None,
             has_entered: false,
             due: None,
-            in_calls: Duration::ZERO,
+            pace: Pace::default(),
         }
     }
 
@@ -116,12 +116,8 @@ impl<I> Keeper<I> {
 
     /// The rank asks to enter, and so has offered whatever record it has made. It has spent so long `in_calls` in all.
     pub fn handle_enter(&mut self, in_calls: Duration) {
-        (self.has_entered, self.due, self.in_calls) = (true, None, in_calls);
-    }
-
-    /// How long the rank has spent in the calls of its last iteration.
-    pub fn sums(&self, in_calls: Duration) -> Duration {
-        in_calls.saturating_sub(self.in_calls)
+        (self.has_entered, self.due) = (true, None);
+        self.pace.handle_enter(in_calls);
     }
 
     /// The rank offers an item, or says that it can't make it.

@@ -10,6 +10,7 @@
 
 mod download;
 mod keeper;
+mod pace;
 mod puller;
 #[cfg(test)]
 mod tests;
@@ -254,6 +255,12 @@ impl<M: Memory> Feed<M> {
         }
     }
 
+    /// A rank makes a call with so many bytes, which may need the memory that is kept for followers.
+    pub fn handle_call(&mut self, memory: &mut M, rank: Rank, bytes: u64) {
+        self.keepers.entry(rank).and_modify(|keeper| keeper.pace.handle_call(bytes));
+        self.make_room(memory);
+    }
+
     /// A rank offers an item with this CRC, or says that it can't make it.
     pub fn handle_offer(
         &mut self,
@@ -264,11 +271,10 @@ impl<M: Memory> Feed<M> {
         in_calls: Duration,
     ) {
         let Some(keeper) = self.keepers.get_mut(&rank) else { return };
-        let label = Label { item, to, crc, sums: keeper.sums(in_calls) };
-        let kept = input.filter(|input| memory.is_readable(input)).map(|input| Kept {
-            label,
-            bytes: memory.input_bytes(&input),
-            input,
+        let kept = input.filter(|input| memory.is_readable(input)).map(|input| {
+            let bytes = memory.input_bytes(&input);
+            let label = Label { item, to, crc, sums: keeper.pace.time_for(bytes, in_calls) };
+            Kept { label, bytes, input }
         });
         keeper.handle_offer(item, kept);
         self.has_changed = true;
@@ -276,7 +282,7 @@ impl<M: Memory> Feed<M> {
     }
 
     /// Frees the oldest items for as long as they take more memory than the host can spare.
-    pub fn make_room(&mut self, memory: &mut M) {
+    fn make_room(&mut self, memory: &mut M) {
         let kept = self.kept_bytes();
         let limit = if kept > 0 { memory.backlog_bytes(kept) } else { return };
         while self.kept_bytes() > limit

@@ -25,7 +25,7 @@ const MOST_DOUBLINGS: u32 = 4;
 const MOST_SNAPSHOTS: u32 = 2;
 /// Each keeper takes an iteration to decline a snapshot. If so many have, the rest would too.
 const MOST_DECLINES: u32 = 3;
-/// How much longer than the keeper's sums a record may take, for a host that counts as keeping up.
+/// A host keeps up if a record takes at most half as long again as the keeper's sums, and this much more.
 const SLACK: Duration = Duration::from_millis(100);
 
 /// How a rank that follows is getting on.
@@ -37,10 +37,8 @@ pub(crate) enum Standing {
     Behind,
     /// The job's open iteration began from the rank's own state.
     Current {
-        /// Its last record came about as quickly as that iteration's sums went.
+        /// Its last record came about as quickly as the keeper's sums go.
         keeps_up: bool,
-        /// How long those took.
-        sums: Duration,
     },
     /// It has no state, or no keeper has its next record. A snapshot is on its way.
     NeedsSnapshot,
@@ -104,7 +102,6 @@ pub(super) struct Puller<B> {
     is_paused: bool,
     is_unserved: bool,
     keeps_up: bool,
-    sums: Duration,
 }
 
 impl<B> Puller<B> {
@@ -124,7 +121,6 @@ impl<B> Puller<B> {
             is_paused: false,
             is_unserved: false,
             keeps_up: false,
-            sums: Duration::ZERO,
         }
     }
 
@@ -158,7 +154,7 @@ impl<B> Puller<B> {
             _ if self.is_unserved => Standing::Unserved,
             Item::Snapshot => Standing::NeedsSnapshot,
             _ if self.is_at_head && self.ready.is_empty() => {
-                Standing::Current { keeps_up: self.keeps_up, sums: self.sums }
+                Standing::Current { keeps_up: self.keeps_up }
             }
             Item::RecordAfter(_) => Standing::Behind,
         }
@@ -276,9 +272,9 @@ impl<B> Puller<B> {
             let took = env.now - began;
             tracing::debug!(env.rank, keeper, ?label.item, total, ?took, "a follower has an item");
             if label.item != Item::Snapshot {
-                self.keeps_up = took <= label.sums.saturating_add(SLACK);
+                self.keeps_up = took <= label.sums.saturating_add(label.sums / 2 + SLACK);
             }
-            (self.sums, self.last_keeper, self.doublings) = (label.sums, Some(keeper), 0);
+            (self.last_keeper, self.doublings) = (Some(keeper), 0);
             self.ready.push_back((label, buffer));
             self.turn_to(Item::RecordAfter(label.to));
         }

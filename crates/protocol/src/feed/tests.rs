@@ -366,7 +366,7 @@ fn the_oldest_records_go_when_memory_is_short() {
     job.iterate(5);
     let Host { feed, memory, .. } = &mut job.hosts[1];
     memory.backlog_bytes = 2500;
-    feed.make_room(memory);
+    feed.handle_call(memory, 1, 1000);
     assert_eq!(feed.kept_bytes(), 2000, "\nbroken: the backlog exceeds its budget\n");
     job.pull(0, Some(job.view.state_after(4)));
     assert_eq!(job.catch_up(0), [5, 6]);
@@ -559,6 +559,6 @@ fn a_host_keeps_up_only_if_its_record_came_about_as_quickly_as_the_sums_went() {
         job.hop();
         job.now += Duration::from_millis(delay_ms);
         job.catch_up(0);
-        assert_eq!(job.standing(0), Standing::Current { keeps_up, sums: Duration::ZERO });
+        assert_eq!(job.standing(0), Standing::Current { keeps_up });
     }
 }

@@ -73,7 +73,7 @@ impl<M: Memory> Node<M> {
                 let is_in_vain = |it: &LocalRank<_>| it.following.chases_in_vain(now, patience);
                 !was_too_slow && self.ranks.get(rank).is_some_and(is_in_vain)
             }
-            Standing::Current { keeps_up, .. } => {
+            Standing::Current { keeps_up } => {
                 self.ranks.handle_caught_up(rank);
                 self.ranks.can_replay(rank) && (keeps_up || !was_too_slow)
             }

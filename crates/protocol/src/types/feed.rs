@@ -24,6 +24,6 @@ pub struct Label {
     pub to: StateName,
     /// The CRC-32C that its bytes had in the rank that made it. The rank that uses it checks that.
     pub crc: u32,
-    /// How long the sums of the iteration that led to `to` took at the rank that made it.
+    /// How long that rank's sums have lately taken, or would take if they were as large as this.
     pub sums: Duration,
 }
