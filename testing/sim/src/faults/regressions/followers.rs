@@ -185,13 +185,13 @@ fn a_run_may_begin_from_a_state_that_a_follower_has_replayed() {
     runs.reach(&[REPLAYS, GOES_BACK]);
 }
 
-/// Its agent has fetched records, and the rank wakes just as the agents consent to the new run.
+/// Its agent has fetched records, and the rank wakes just as that agent consents to the new run.
 #[test]
 fn a_follower_keeps_the_state_that_its_agent_has_offered() {
     let runs = run_going_back(|case| {
         lose_all_but_a_follower(case, 20_000, Kind::KillHost, Trigger::Vote(8));
         case.cluster.topology.delay = ms(10).unwrap();
-        let trigger = Trigger::Consent { count: 6, heals: true };
+        let trigger = Trigger::Consent { count: 1, heals: true };
         case.schedule.push(planned(Kind::Raise(Exception::VoteTimesOut), trigger, ms(1)));
     });
     runs.reach(&["a follower has an item", GOES_BACK]);
