@@ -1,74 +1,103 @@
 # How can a late replica miss an iteration, and return with no heal?
 
-**This is a design, and is not built.** Its rules are modelled in `testing/model/src/followers`, and its figures come from [a model of goodput](followers.py). None is a measurement of the product, except where it says so.
+**The problem.** At 22c44a5d the only way out of a sum was to be dropped, and the only way back was a heal inside everyone's iteration. With 6 s iterations and a state of seven gradients, that heal stopped all replicas for 3.7 s.
+So the job waited for late ranks: in the lab it trained for 68% of the time when 5% of ranks were 2 to 5 s late, and for 51% with a `patience` of 1 s.
 
-**The problem.** The only way out of a sum is to be dropped, and the only way back is a heal inside everyone's iteration. With 6 s iterations and a state of seven gradients, that heal stops all replicas for 3.7 s.
-So the job waits for late ranks: in the lab it trains for 68% of the time when 5% of ranks are 2 to 5 s late, and for 51% with a `patience` of 1 s.
+**The decision.** Keep the way out, and replace the way back. A *follower* is an absent replica whose ranks pull a *record* of each iteration that they have missed, and replay it.
+That makes a drop cheap, so it can come after a fraction of a step. Commit, cuts, Paxos, quorums and the sums did not change. [The guide](../../docs/guide/followers.md) has the user's side, and [SAFETY.md](../../crates/protocol/SAFETY.md#followers) the argument.
 
-**The decision.** Keep the way out, and replace the way back. A *follower* is an absent replica, as today, whose ranks pull a *record* of each iteration that they have missed, and replay it.
-That makes a drop cheap, so it can come after a fraction of a step. Commit, cuts, Paxos, quorums and the sums don't change.
+## What it gains
 
-## The rules
+*Goodput* is the replicas' committed iterations, each worth a healthy one's 5.97 s, over the replicas' time. These are real processes in the lab, one run each, on 32 cores at a load of 50 to 70.
+The first build had records, snapshots and the grace, and none of [the lab's three corrections](#what-the-design-had-wrong).
+
+| case | 22c44a5d | first build | goal |
+|---|---|---|---|
+| one rank of 20 is 2 to 5 s late | 0.68 | 0.73, and 0.61 in another run | 0.90 |
+| slow NICs and late ranks, two pauses of 30 s and two kills | 0.72 | 0.82 | 0.82 |
+| a kill every 60 s | 0.89 | 0.94 | 0.94 |
+| every 10 s | 0.42 | 0.68 | 0.75 |
+| every 8 s | 0.34 | 0.77 | 0.72 |
+| a host's only NIC is slow, with `max_slowdown` | 0.36 | 0.69 | 0.80 |
+| a killed host returns on a link at a twentieth | no commit for 90 s | 0.92 | 0.70 |
+
+A return stops the others for 0.5 s, the time of one record, where a heal took 3.7 s.
+
+## The rules, as built
+
+Paths are under `crates/protocol/src`.
 
 ### Leaving
 
-1. **Wait for as long as leaving would cost.** A rank that follows is dropped once it has held up a step across replicas for the *grace*: 1.5 x T / R, where T is the median time between its host's last three commits, and R counts the present replicas.
-   The grace is at least 250 ms, so that a starved host stays in, and at most `patience`, which also applies before three commits. Its clock starts as today, when most ranks have called. Waiting for its own replica is no excuse.
-2. **If the attempt can't be carried over, add what it has taken so far.** That is so once the rank has had a result across replicas, or has read the members. So a pause of 3.5 s in a sum is waited out, where today it costs 13.3 s.
-   The same limit replaces `silence` in such an attempt, for hosts whose ranks follow. That makes a host that dies in a sum dearer, about 11 s for 8, so this half of the rule should land with [repeated sums](#what-comes-after).
-3. **The drop is today's view change,** within `max_missing`, and never of a shard's last holder. The attempt is carried over. So that no other shard has ended a sum by then, a rank that follows makes one barrier with its replica
-   before its attempt's first call across replicas, and again after `keep_results`. FSDP's own calls already have that effect.
+1. **Wait for as long as leaving would cost** (`stragglers/grace.rs`). A rank that can follow is dropped once it has held up a step across replicas for the *grace*: 1.5 x T / R, where T is the median time of its host's last three iterations, and R counts the present replicas.
+   The grace is at least 250 ms, so that a starved host stays in, and at most `patience`. Its clock starts when most ranks have called. While it may be running, hosts scan and gossip ten times in a grace.
+   A rank that copies its state for a checkpoint or a snapshot gets `patience`.
+2. **If the attempt can't be carried over, add what it has taken so far.** That is so once the rank has had a result across replicas, or if its last body read the members before any.
+3. **The drop is an ordinary view change,** within `max_missing`, and never of a shard's last holder. The attempt is carried over. So that no other shard has ended a sum by then, a rank that can follow makes one barrier with its replica
+   before its attempt's first call across replicas (`client/barriers.rs`). Followers that have asked to return meanwhile are left for the commit (`Change::put_off_returns`).
 4. **A paused host is left out after `silence`,** and no sooner: a view change needs its report, or a majority's word that it is silent. It [is known early](watching-all-the-time.md), and it follows like any other once it wakes.
 
 ### Records
 
-5. **A record leads from one named state to the next.** It has the two `StateName`s, two lists of buffers, and a CRC. The program opts in with three hooks, beside `share_state`:
-
-   | hook | runs | gives or does | under `Replica` |
-   |---|---|---|---|
-   | `before()` | after the commit, just before `update` | all that `update` will read, or nothing if it can't say | the gradients as the body has left them, clipped or not, and what `Undo` covers |
-   | `after()` | as the rank next enters, which *seals* the record | whatever else has changed since | `state`, buffers, the optimizer's groups, the position, and a digest of sampled weights |
-   | `replay(before, after)` | in a follower, as it enters | the same change of state | loads the first, runs the default update, loads the second, and compares the digest |
-
-   If `replay` raises, the rank resigns, as after a failed `update`. `Replica` gives no hooks with its own `update=`, or with another library inside. It gives no record if a weight's version has changed outside the update. Those ranks heal: nothing is guessed.
-6. **Every present host keeps the last K records of its ranks,** in its agent. K is what the budget for memory has room for, and at most the state's size in records, beyond which a snapshot is cheaper. The oldest goes first, whoever may need it, and also whenever a call needs the memory.
-   **No commit ever waits for a follower,** and a keeper remembers nothing about one.
-7. **Records are made only while they may be wanted:** for K iterations after a view has lost a replica, or after the last request to this host. So a healthy job copies nothing, and nor does one that has shrunk for good.
-   They are freed at the first commit that has every replica, and when a new run begins. They are *not* freed by the view that readmits the last follower, which still needs one.
-8. **A follower's agent pulls,** even while its rank is stopped or in a late body, and holds at most two records. It sends `Fetch { shard, from, offset }` to one present host of its shard, and gets a piece, `NotYet` or `Gone`.
-   One record comes wholly from one keeper, since replicas' buffers may differ. After `Gone`, or a keeper's loss, it tries the next. These messages name a run and no epoch, so they outlast views, and need no place in one.
-9. **A record is applied only once it is sealed, and only to the state that it names as `from`.** A count is not enough: an iteration may be tried again with other members, and the job may go back.
+5. **A record leads from one named state to the next.** To agents it is one opaque buffer with two names and a CRC. The program opts in with hooks that make it and replay it (`client/following.rs`). If a replay raises, the rank resigns, as after a failed `update`.
+6. **Every present host keeps the last records of its ranks,** in its agent (`feed/keeper.rs`): at least 8 if memory allows, and until they outweigh the state. The oldest goes first, whoever may need it. **No commit ever waits for a follower.**
+7. **Records are made only while they may be wanted:** after a view has lost a replica, or after a follower's request. So a healthy job copies nothing. The agent decides at the commit, since a late rank is dropped in the middle of the iteration whose record it needs.
+8. **A follower's agent pulls** (`feed/puller.rs`), even while its rank is stopped or in a late body, and holds at most two records. One record comes wholly from one keeper, since replicas' buffers may differ. These messages name a run and no epoch, so they outlast views.
+9. **A record is applied only to the state that it names** (`iteration/gate.rs`). From the moment that the agent sends it, the replay is *due*, like an `update`: a formation may count on the state that it leads to. So an agent that has consented to a new run sends none.
 
 ### Returning
 
-10. **A dropped rank asks to return** once its state is the one that the job's open iteration began from, which `NotYet` tells it. It is admitted at that iteration's commit, as today. Its last fetch must also have taken no longer than the keeper's sums, which the seal states.
-    So a host behind a slow NIC follows for as long as it is slow, and measures its own recovery.
-11. **It is admitted as empty,** as today, but the view lists it as `following`, so no donor sends it the state. It replays the last record before its body runs, and its grace is longer by the keeper's time for the sums.
-    **It is a holder only once it has voted for a commit.** So SAFETY.md's induction stands as it is, and heals, drains, kills and checkpoints need no change.
+10. **A dropped rank asks to return** once its state is the one that the job's open iteration began from (`node/following.rs`). It is admitted at that iteration's commit.
+    It also asks after it has replayed 16 records in a row, and for `patience`, and at once if the job is stalled or waits for a silent host that it could do without if the rank were in.
+    If its host has stepped out under `max_slowdown`, its last record must also have come about as quickly as the keeper's sums went.
+11. **It is admitted as empty,** but the view lists it as `following` (`view/replicas.rs`), so no donor sends it the state. It replays the last record before its body runs, and its grace is longer by the time that this took.
+    **It is a holder only once it has voted for a commit.** So heals, drains, kills and checkpoints needed no change.
 12. **A present rank whose next record is gone drops itself,** even if that stalls the job. Otherwise its donors would wait for it inside an iteration, where they can't take a snapshot.
 
 ### Heals
 
-13. **A rank with no state, or whose next record is gone, fetches a snapshot** from one donor. That rank copies its state between two iterations, its agent serves the copy like a record, and it keeps records from there on. The newcomer keeps its old state until it has every piece, and then follows.
-    All pieces are of one name and one donor. If the donor dies or frees the snapshot, as it does with the first record after it, the newcomer begins again. It takes none that is older than a state which it has reached in this run.
-14. **Today's heal stays as the fallback:** for programs without the hooks, if no donor has memory for a copy, and in a stalled job, where all wait anyway. The rank then asks to return without `following`.
+13. **A rank with no state, or whose next record is gone, fetches a snapshot** from one donor, which copies its state between two iterations. The newcomer keeps its old state until it has every piece, and takes none that is older than its own.
+14. **The heal inside an iteration stays as the fallback:** for programs without hooks, after three donors have declined or two snapshots have not sufficed, and for a rank without a state in a stalled job.
+
+## What the design had wrong
+
+The model below was checked before any code was written, and no rule that guards safety had to change. All of these are about time, which it lacks.
+
+| found by | what happened | the rule now |
+|---|---|---|
+| the lab | The view that dropped a late rank also admitted a follower that was waiting for the commit. Such a view can't carry the attempt over, so all computed again: 12 s for 6. The model of goodput had treated the two as independent. | 3 |
+| the lab | The grace needed three whole iterations, so a short job waited in full for its first late ranks. | It applies from the second commit on. |
+| the lab | A host that had stepped out as too slow came back untested, since it was current before it had fetched any record. It did so again after a minute. Each try cost all replicas 11 s. | 10, for up to ten minutes |
+| the simulator, 1 seed in 3,000 | Two followers shared a slow keeper, and replayed as fast as the job trained. They never caught up, and never found a record gone. | 10: the job waits for one that chases in vain |
+| the simulator, 2 seeds in 3,000 | A follower asked each of 42 keepers for a snapshot, and each took an iteration to decline. | 14 |
+| reading | A checkpoint's writer is late by the time of its copy. Its drop makes the job save again, with another writer, who is dropped in turn. Donors of a snapshot would go the same way. | 1 |
+| reading | The others wait inside an iteration for a silent host, and can leave it out only once a newcomer is in. The newcomer waits for their snapshot. | 10 |
+| reading | The plan had every return wait for a quick fetch. A program whose records are larger than its sums would never have returned. | Only after a step out under `max_slowdown` |
+
+## What was planned and not built
+
+| | why |
+|---|---|
+| Deleting the back-off of returning ranks | It would have added a case, since ranks without hooks need it. It also bounds what a rank costs that is always late in the middle of its sums, and so aborts each attempt. With 6 s iterations its first waits of 0, 1 and 2 s delay no return. |
+| Deleting the stays of `max_slowdown`, and `HEALING_FACTOR` | Ranks without hooks and plain jobs need them. For followers, a measured fetch decides instead, and an iteration with a returner is no healing one. **So followers deleted nothing.** |
+| "Waiting for its own replica is no excuse" | The rank that is waited for is dropped by its own host, which takes the replica out. A replica that is slow throughout is waited for, as before. |
+| A longer `silence` in an attempt that can't be carried over | It would save a pause of 3.5 s in a sum, which still costs 8 s, but make a death there cost 11 s for 8. It belongs with repeated sums. |
+| Repeated sums after a loss | A kill or a pause *in* a sum still aborts the attempt. That is most of what frequent kills still cost. It changes no rule here, since a record is made only after the commit. |
+
+**Plain jobs** could use the same keeper, with a world step's result and members as its record, kept by the agent with no hooks. A dropped rank's call for step s is answered from record s with `included` false, and its input is never read.
+It is admitted when its next call is for the view's cut, so call n always belongs to step n. `Gone` is `FellBehind`. This must be opt-in: released programs are promised that `included` is always true, and a plain rank catches up only if it skips work while it is behind.
 
 ## The hard questions
 
 | question | answer |
 |---|---|
-| Who keeps results for a paused host? | All present hosts of its shard, up to K. A pause of 30 s needs five. If there are fewer, it heals in the background, which costs the job 0.01 of goodput in the hard case. |
+| Who keeps results for a paused host? | All present hosts of its shard, for 8 iterations or more. A pause of 30 s needs five. After a longer one it loads a snapshot. |
 | Do commits wait for it? | Never. The model's `FullBacklogHoldsCommits` shows what would follow. |
 | What does a late body see? | What a dropped rank's sees today. Its calls name their attempt, and so raise `Aborted`, or get stand-ins under `Replica`. `Undo` restores what it changed, and `it.committed` is false. Its gradient is thrown away, and its batch is skipped, as an absent replica's is. |
 | Where does it catch up? | Inside `comm.iteration()`, before the block opens. `comm.committed` then jumps, as after a heal. It runs no `on_commit` for those iterations. |
 | What do reports say? | The others' `missing` lists it, and `max_missing` counts it. With 0, nobody is ever dropped. |
 | Quorum? | Unchanged. A late rank's agent keeps its vote. A silent host loses it, as today. |
-| What is deleted? | The stays of `max_slowdown`, since rule 10 measures instead. For ranks that follow, also the back-off and `HEALING_FACTOR`: a rank that is always late costs one grace in every other iteration, and a newcomer that compiles is just late. |
-| What can't be deleted? | Those two, for a heal inside an iteration, which programs without hooks still get. Without the back-off, a rank that is always late would cost `patience` and a heal each time. The factor should then apply to newcomers and donors only, and not double. |
 | Large replicas? | With 512 ranks in each, 5% of late ranks strike all of them. Nobody is then late against the rest, and waiting is the limit. |
-
-**Plain jobs** use the same keeper, with a world step's result and members as its record, kept by the agent with no hooks. A dropped rank's call for step s is answered from record s with `included` false, and its input is never read.
-It is admitted when its next call is for the view's cut, so call n always belongs to step n. `Gone` is `FellBehind`. This must be opt-in: released programs are promised that `included` is always true, and a plain rank catches up only if it skips work while it is behind.
 
 ## The model
 
@@ -79,9 +108,25 @@ Each of 14 weakened rules is caught.
 It is a model of the rules: a view change and a commit are one turn each, and a rank knows at once that its record is gone. It has no clocks, so rules 1, 2, 4 and the timing in 7 and 10 are not in it, and nor are rule 14, an agent's death under a live rank, or plain jobs.
 It also lets a follower fetch a record before its commit, so passing buckets on early needs no new model.
 
-## The grace, and what goodput to expect
+## The simulator
 
-`python journal/design/followers.py` gives the mean of 200 drawn traces. Iterations take 5.97 s, of which the sums take 0.9. Half of the replicas may be missing.
+The family `followers` runs the real code with ranks that record and replay, under the faults of six other families. [Its README](../../testing/sim/README.md#followers) says what is checked.
+The first 6,000 seeds found no wrong state, three of the stalls above, and two gaps in the checker of causes: it did not know the clients' barriers, and it misjudged a replacement that waits for another paused host.
+
+Sixteen regression cases fix the circumstances of each rule. These mutations are each caught by one of them, or by a unit test of the gate:
+
+| mutation | weakens |
+|---|---|
+| `replay-by-count`, `replay-after-consent` | rule 9 |
+| `enter-before-catching-up`, `count-a-returner-as-current`, `keep-a-follower-current` | rule 11 |
+| `never-step-out` | rule 12 |
+| `load-an-older-snapshot` | rule 13 |
+| `follow-while-needed` | rule 10 |
+| `give-every-rank-a-grace` | rule 1 |
+
+## How the grace was chosen
+
+These figures come from [a model of goodput](followers.py), made before anything was built. `python journal/design/followers.py` gives the mean of 200 drawn traces. Iterations take 5.97 s, of which the sums take 0.9. Half of the replicas may be missing.
 
 | case | replicas | what happens | measured at 22c44a5d | goal |
 |---|---|---|---|---|
@@ -96,8 +141,8 @@ It also lets a follower fetch a record before its commit, so passing buckets on 
 
 | | turns | fresh | mild | tail | eight | hard | kill 60 | kill 10 | kill 8 | slow |
 |---|---|---|---|---|---|---|---|---|---|---|
-| today | 0.63 | 0.71 | 0.94 | 0.84 | 0.83 | 0.74 | 0.88 | 0.27 | 0.23 | 0.63 |
-| today, with a `patience` of 1 s | 0.68 | 0.61 | 0.94 | 0.72 | 0.72 | 0.80 | 0.88 | 0.27 | 0.23 | 0.63 |
+| 22c44a5d | 0.63 | 0.71 | 0.94 | 0.84 | 0.83 | 0.74 | 0.88 | 0.27 | 0.23 | 0.63 |
+| 22c44a5d, with a `patience` of 1 s | 0.68 | 0.61 | 0.94 | 0.72 | 0.72 | 0.80 | 0.88 | 0.27 | 0.23 | 0.63 |
 | **followers, with a grace of 1.5 shares** | 0.91 | 0.84 | 0.91 | 0.84 | 0.84 | 0.84 | 0.92 | 0.64 | 0.59 | 0.89 |
 | half a share | 0.91 | 0.86 | 0.90 | 0.70 | 0.87 | 0.74 | 0.92 | 0.64 | 0.59 | 0.89 |
 | one share | 0.91 | 0.85 | 0.91 | 0.80 | 0.85 | 0.80 | 0.92 | 0.64 | 0.59 | 0.89 |
@@ -106,7 +151,7 @@ It also lets a follower fetch a record before its commit, so passing buckets on 
 | a fixed 50 ms | 0.92 | 0.86 | 0.90 | 0.50 | 0.88 | 0.71 | 0.92 | 0.64 | 0.59 | 0.89 |
 | a fixed 1 s | 0.87 | 0.80 | 0.94 | 0.86 | 0.84 | 0.84 | 0.92 | 0.64 | 0.59 | 0.89 |
 | a fixed 10 s | 0.63 | 0.71 | 0.94 | 0.84 | 0.83 | 0.79 | 0.92 | 0.64 | 0.59 | 0.89 |
-| today's scans and gossip, 0.6 s | 0.87 | 0.80 | 0.88 | 0.80 | 0.82 | 0.83 | 0.92 | 0.64 | 0.58 | 0.89 |
+| scans and gossip as at 22c44a5d, 0.6 s | 0.87 | 0.80 | 0.88 | 0.80 | 0.82 | 0.83 | 0.92 | 0.64 | 0.58 | 0.89 |
 | each bucket is passed on as it is summed | 0.91 | 0.85 | 0.92 | 0.84 | 0.85 | 0.84 | 0.93 | 0.66 | 0.60 | 0.89 |
 | a backlog of 2 | 0.91 | 0.84 | 0.91 | 0.84 | 0.84 | 0.83 | 0.92 | 0.64 | 0.59 | 0.89 |
 | a snapshot is taken at the kill | 0.91 | 0.84 | 0.91 | 0.84 | 0.84 | 0.84 | 0.93 | 0.66 | 0.60 | 0.89 |
@@ -114,13 +159,13 @@ It also lets a follower fetch a record before its commit, so passing buckets on 
 | sums are repeated after a loss | 0.91 | 0.84 | 0.91 | 0.84 | 0.84 | 0.85 | 0.94 | 0.68 | 0.63 | 0.89 |
 | and a restart takes 1.5 s | 0.91 | 0.84 | 0.91 | 0.84 | 0.84 | 0.86 | 0.96 | 0.80 | 0.75 | 0.89 |
 
-Its row for today is within 0.06 of the lab, except for frequent kills, where it is 0.11 to 0.15 too low, and for a `patience` of 1 s, where it is 0.17 too high. The lab's figures are of one trace each. The hard case leaves the slow NICs out.
+Its row for 22c44a5d is within 0.06 of the lab, except for frequent kills, where it is 0.11 to 0.15 too low, and for a `patience` of 1 s, where it is 0.17 too high. The lab's figures are of one trace each. The hard case leaves the slow NICs out.
 
 - **A late replica misses two iterations, and not one.** Its body ends after the others have begun the next, so it would be as late again. My first guess had been a limit of 0.95. That holds for `turns`, whose lateness lasts two iterations anyway. For `fresh` the limit is 0.91, and we get 0.84.
 - **No grace wins everywhere.** A short one is best if lateness is rare and long, and gives 0.50 if it has a long tail. 1.5 shares is within 0.04 of the best grace in every column, and meets the goals for both `turns` and `hard`, which one share does not.
 - **Followers alone miss the goals for kills.** Those also need repeated sums, and a warm standby. A killed replica is out for its restart, its heal, and the rest of two iterations.
 - **Mild lateness costs 0.03 more than waiting does.** That is the price of not knowing how late a rank will be.
-- **The clock must be quick.** With today's scans and gossip, `turns` misses its goal.
+- **The clock must be quick.** With the old scans and gossip, `turns` misses its goal.
 
 ## Options that lost
 
@@ -135,38 +180,3 @@ Its row for today is within 0.06 of the lab, except for frequent kills, where it
 | Pieces of one snapshot from several donors | Replicas' buffers may differ under one name. With a kill every 8 s among 16 hosts, a heal of 3.7 s loses its donor 3% of the time. |
 | Interrupt a late body | It gains 0.04 on fresh lateness and loses as much where lateness lasts. A body can't be interrupted in a kernel or a sleep. |
 | A grace for each replica that is late; a snapshot at the kill | Within 0.02 everywhere. |
-
-## The plan of work
-
-Paths are under `crates/protocol/src` unless they begin otherwise. First, in ten minutes, one engineer lands the types and messages that all three share, with a new `WIRE_VERSION`:
-
-```rust
-struct Record<B> { from: StateName, to: StateName, parts: Vec<B>, sums: Duration, crc: u32 }
-enum Item { RecordAfter(StateName), Snapshot }
-enum Feed { Fetch { shard, item, offset }, Piece { name, offset, total }, NotYet, Gone } // wire::Message::Feed
-// From a rank: Follows, Offer { item, parts, is_sealed }, Replayed(StateName)
-// To a rank:   Replay(Record), Load(Record), MakeSnapshot, and `Entry::makes_record`
-```
-
-| who | file | work |
-|---|---|---|
-| **A: the feed** | `feed/keeper.rs`, new | Rules 6, 7 and the donor's half of 13. It has no timers, and a unit test needs nothing else. |
-| | `feed/puller.rs`, new | Rule 8 and the newcomer's half of 13: a window of four pieces, the turn among keepers, and a fetch's time. |
-| | `node/feed.rs`, new | Wiring. Pieces go by `Transport::post`, behind the steps' frames. |
-| | `crates/agent/src/memory` | Records as buffers of the budget, which a call may take back. |
-| **B: views and clocks** | `view/replicas.rs`, `membership/change.rs` | `following: Bits`, which hosts add to as they wedge and as they ask for an admission. `heal` and `need_healing` skip those ranks, so such an attempt is carried over too. |
-| | `iteration/gate.rs`, `ranks/mod.rs` | Rules 9 to 12: no `Entered` until the rank has `from`, `should_apply`, and `Holding::load` after a replay. |
-| | `stragglers/grace.rs`, new; `stragglers/mod.rs` | Rules 1 and 2. Scan and gossip four times in a grace, from a step's opening. |
-| | `stragglers/slowdown.rs`, `ranks/rank.rs`, `health/` | The deletions. A drop for lateness is counted, and logged only if the rank stays out. |
-| | `testing/sim` | A rank that records and replays its digest, which the oracle already compares with the fold. A cause for a drop after the grace, for a second reader. A case and a patch for each of the model's mutants. |
-| **C: the client** | `iteration/participant.rs`, `client/iterations.rs` | A stage `Replaying` inside entering, and rule 3's barrier. |
-| | `crates/driftsum/src/follow.rs`, new | The three hooks, with `heal.rs`'s stream of parts and `checkpoints/snapshot.rs`'s copy. The bindings for Python and C. |
-| | `testing/lab/rank/iterations.py` | Hooks for its fold. This comes before `Replica`, since the goals are measured with it. |
-| | `python/driftsum/torch/_replica/following.py`, new | Rule 5's last column, from `gradients.py`, `_state/undo.py` and `_state/digest.py`. |
-
-After an hour, a late rank should follow and return in the simulator, with records only. Snapshots and the short grace come in the second hour. **Land the grace last:** before records work, it only makes heals more frequent.
-`Replica`'s hooks are the likeliest to overrun, and can land later by themselves, as can plain jobs.
-
-## What comes after
-
-Repeating the sums after a loss, without the body, removes the second half of rule 2 wherever no result has been used. It changes no rule here, since a record is made only after the commit.

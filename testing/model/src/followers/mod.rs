@@ -1,6 +1,6 @@
 //! Every interleaving of the rules for followers, which `journal/design/followers.md` states.
 //!
-//! The protocol has no followers yet, so this is a model of the rules and not of code. There is no network and no clock: any
+//! This is a model of the rules and not of the code, which the simulator checks. There is no network and no clock: any
 //! replica may be left out at any moment, and any rank may take no turn for as long as the others can go on. A view change and
 //! a commit are one turn each, which the other models justify.
 //!
