@@ -43,4 +43,11 @@ impl Communicator {
         session.with_client(|client| client.follow(session.options.rank));
         Ok(())
     }
+
+    /// For a library whose hooks serve only some of its iterations. Without them, this rank is waited for and healed like any
+    /// other. Call it between iterations, or with `false` in a `replay` that has come out wrong: the rank then heals.
+    #[doc(hidden)]
+    pub fn set_following(&self, is_on: bool) {
+        self.session().with_client(|client| client.set_following(is_on));
+    }
 }

@@ -92,6 +92,8 @@ pub enum FeedRequest<I> {
     Offer { item: Item, to: StateName, bytes: Option<I>, crc: u32 },
     /// Answers [`FeedNotice::Replay`]: the rank now has this state.
     Replayed(StateName),
+    /// Takes `Follows` back, between iterations. The rank keeps no records, is waited for like any other, and heals.
+    StopsFollowing,
 }
 
 impl<I> FeedRequest<I> {
@@ -102,6 +104,7 @@ impl<I> FeedRequest<I> {
     ) -> Result<FeedRequest<J>, E> {
         Ok(match self {
             FeedRequest::Follows => FeedRequest::Follows,
+            FeedRequest::StopsFollowing => FeedRequest::StopsFollowing,
             FeedRequest::Offer { item, to, bytes, crc } => {
                 FeedRequest::Offer { item, to, bytes: bytes.map(convert).transpose()?, crc }
             }

@@ -9,6 +9,8 @@ use crate::local::{FeedNotice, FeedRequest, Request};
 use crate::{Incarnation, Item, Label, Rank, StateName};
 
 pub(super) struct Following<B> {
+    has_hooks: bool,
+    /// See [`Client::set_following`].
     is_on: bool,
     /// See [`FeedNotice::MakeRecords`].
     makes_records: bool,
@@ -25,9 +27,18 @@ pub(super) struct Following<B> {
 
 impl<B> Default for Following<B> {
     fn default() -> Self {
-        let (is_on, makes_records, unsealed, is_opaque, owes_snapshot, given, hook_of) =
+        let (has_hooks, is_on, makes_records, unsealed, is_opaque, owes_snapshot, given, hook_of) =
             Default::default();
-        Following { is_on, makes_records, unsealed, is_opaque, owes_snapshot, given, hook_of }
+        Following {
+            has_hooks,
+            is_on,
+            makes_records,
+            unsealed,
+            is_opaque,
+            owes_snapshot,
+            given,
+            hook_of,
+        }
     }
 }
 
@@ -51,7 +62,8 @@ impl<B> Following<B> {
         (self.unsealed, self.given) = (None, None);
     }
 
-    pub fn handle_new_agent(&mut self) {
+    /// The agent is new, or has forgotten this rank.
+    pub fn forget_requests(&mut self) {
         (self.makes_records, self.owes_snapshot) = (false, false);
     }
 }
@@ -59,9 +71,24 @@ impl<B> Following<B> {
 impl<D: Driver> Client<D> {
     /// The program of this rank has given its hooks. All ranks of a replica must do so at the same point, between iterations.
     pub fn follow(&mut self, rank: Rank) {
-        if self.is_transactional() && !std::mem::replace(&mut self.following.is_on, true) {
+        if self.is_transactional() && !std::mem::replace(&mut self.following.has_hooks, true) {
             self.join_barriers(rank);
-            self.say_follows();
+        }
+        self.set_following(true);
+    }
+
+    /// A program with hooks does without them for a while, or uses them again. Ranks may differ in that, so it still makes barriers.
+    /// If it stops during a replay, that has failed, and the rank heals.
+    pub fn set_following(&mut self, is_on: bool) {
+        let following = &mut self.following;
+        if !following.has_hooks || std::mem::replace(&mut following.is_on, is_on) == is_on {
+            return;
+        }
+        following.forget_requests();
+        following.unsealed = None;
+        if self.is_connected() {
+            let request = if is_on { FeedRequest::Follows } else { FeedRequest::StopsFollowing };
+            self.request(Request::Feed(request));
         }
     }
 
@@ -90,6 +117,9 @@ impl<D: Driver> Client<D> {
     /// The program has the state that the item leads `to`. If its hook has failed, or the bytes were damaged, the driver must
     /// [resign](Client::resign) instead.
     pub fn handle_replayed(&mut self, to: StateName) {
+        if !self.following.is_on {
+            return self.resign();
+        }
         self.participant.replayed(to);
         self.blocks.reach(to.count);
         self.saves.waiting_since = None;
@@ -126,6 +156,7 @@ impl<D: Driver> Client<D> {
 
     pub(super) fn handle_feed(&mut self, notice: FeedNotice<D::Output>) {
         match notice {
+            FeedNotice::MakeRecords(_) | FeedNotice::MakeSnapshot if !self.following.is_on => {}
             FeedNotice::MakeRecords(makes) => self.following.makes_records = makes,
             FeedNotice::MakeSnapshot => self.following.owes_snapshot = true,
             // It was meant for the incarnation that the rank has given up.
@@ -134,7 +165,7 @@ impl<D: Driver> Client<D> {
         }
     }
 
-    /// Each agent must be told, before the rank asks it to enter.
+    /// A new agent must be told, before the rank asks it to enter.
     pub(super) fn say_follows(&mut self) {
         if self.following.is_on && self.is_connected() {
             self.request(Request::Feed(FeedRequest::Follows));

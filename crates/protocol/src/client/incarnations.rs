@@ -144,7 +144,7 @@ impl<D: Driver> Client<D> {
         self.standing.handle_connected(agent_pid);
         self.inquiries.handle_new_agent();
         self.groups.handle_new_agent();
-        self.following.handle_new_agent();
+        self.following.forget_requests();
         while self.poll_request().is_some() {}
     }
 

@@ -14,7 +14,14 @@ const LEAST_PIECE_BYTES: u64 = 32 << 10;
 impl<M: Memory> Node<M> {
     pub(super) fn route_feed(&mut self, now: Time, rank: Rank, request: FeedRequest<M::Input>) {
         match request {
-            FeedRequest::Follows => self.feed.handle_follows(rank),
+            FeedRequest::Follows => {
+                self.feed.handle_follows(rank);
+                self.admit(now, rank);
+            }
+            FeedRequest::StopsFollowing => {
+                self.feed.forget(rank);
+                self.admit(now, rank);
+            }
             FeedRequest::Offer { item, to, bytes, crc } => {
                 let in_calls = self.recorder.time_in_calls(now, rank);
                 self.feed.handle_offer(&mut self.memory, rank, (item, to, crc), bytes, in_calls);

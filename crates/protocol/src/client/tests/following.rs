@@ -48,6 +48,7 @@ impl Rank {
             Request::Iteration(Vote) => Some("vote"),
             Request::Rejoin { .. } => Some("rejoin"),
             Request::Feed(FeedRequest::Follows) => Some("follows"),
+            Request::Feed(FeedRequest::StopsFollowing) => Some("stops"),
             Request::Feed(FeedRequest::Offer { bytes: Some(()), .. }) => Some("offer"),
             Request::Feed(FeedRequest::Offer { bytes: None, .. }) => Some("can't"),
             Request::Feed(FeedRequest::Replayed(_)) => Some("replayed"),
@@ -146,6 +147,20 @@ fn a_record_of_another_state_is_never_applied() {
     rank.hear(Notice::Feed(FeedNotice::Replay(label(Item::RecordAfter(other), 1), ())));
     assert_eq!(rank.need(&mut entering), None, "\nbroken: a record is applied to another state");
     assert_eq!(rank.said(), ["follows", "enter", "rejoin"]);
+}
+
+#[test]
+fn a_rank_that_stops_following_in_a_replay_gives_its_state_up() {
+    let mut rank = Rank::follower(1);
+    let mut entering = rank.ask_to_enter();
+    assert_eq!(rank.need(&mut entering), None);
+    rank.hear(Notice::Feed(FeedNotice::Replay(label(Item::RecordAfter(state(0)), 1), ())));
+    assert_eq!(rank.need(&mut entering), Some(Need::Replay));
+    rank.client.begin_replay();
+    rank.client.set_following(false);
+    rank.client.handle_replayed(state(1));
+    assert_eq!(rank.said(), ["follows", "enter", "stops", "rejoin"]);
+    assert_eq!(rank.client.offer().state, None);
 }
 
 #[test]
