@@ -289,6 +289,9 @@ class Attempts:
     def at_commit(self, action: Callable[[], object]) -> None:
         self._at_commit.append(action)
 
+    def is_due(self, action: Callable[[], object]) -> bool:
+        return action in self._at_commit
+
     def keep_body(self) -> None:
         """For `at_commit`, if the body has run to its end."""
         self.undo = None

@@ -96,6 +96,8 @@ class History:
     """How many loops had ended at the last commit, so that its ranks had run the lines after."""
     passed_by_absent: dict[int, int] = field(default_factory=dict)
     """The same for each replica that has been out since."""
+    lacks_followers: bool = False
+    """Whether the last commit lacked a replica that may be catching up: see `following`."""
     plain_breaks: list[tuple[Any, ...]] = field(default_factory=list)
     """The loops that a body has left before its first call, so that any process can do the same."""
     follows_a_failure: bool = False
@@ -133,7 +135,7 @@ class Position:
         self.ended_with: int | None = None
         """The commits of the checkpoint that this process had as it first ended a loop."""
         self.heals = 0
-        """How often this process has taken another's state."""
+        """How often this process has taken another's state, or replayed its update."""
         self.healed_at = -1
         """The job's count of commits at the last of those."""
         self.here = Loop(0, WAIT, "", 0, 0)
@@ -208,7 +210,7 @@ class Position:
         history, self._is_resuming, self._has_ended_a_loop = self.history, False, True
         history.abandoned += is_abandoned and self.here not in history.ended
         history.wants_stop, history.hooks = False, NO_HOOKS
-        history.is_repeat, history.after_hooks = False, None
+        history.is_repeat, history.after_hooks, history.lacks_followers = False, None, False
         # A checkpoint may have brought an earlier end.
         self.note_passed(history.ended.setdefault(tuple(self.here), iteration))
 
@@ -225,8 +227,8 @@ class Position:
         if not self.has_state:
             return self.passed_at(iteration) is not None
         is_full = self.here.kind == TRAIN and iteration >= self.here.until
-        # After hooks, only a commit ends the loop.
-        return (is_full and self.history.hooks == NO_HOOKS) or self.here in self.history.ended
+        needs_commit = self.history.hooks != NO_HOOKS or self.history.lacks_followers
+        return (is_full and not needs_commit) or self.here in self.history.ended
 
     def passed_at(self, iteration: int) -> int | None:
         """If this process is behind, and the job has been through `here`: its iteration then."""

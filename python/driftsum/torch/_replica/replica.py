@@ -29,6 +29,7 @@ from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
 from driftsum.torch._replica.comparison import Comparison
+from driftsum.torch._replica.following import Following
 from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.going_back import GoingBack
 from driftsum.torch._replica.guard import Guard
@@ -80,6 +81,8 @@ class Replica:
         on_commit: runs after each update. Log, evaluate and save checkpoints here.
         partial_sums: lets gradients depend on a `SUM` across replicas, which lacks those that are
             out. Otherwise that is refused, since the script may divide by the number of all.
+        follow: has a replica that is late or lost replay the updates it has missed, while the
+            others go on. It skips those iterations' batches and `on_commit`.
         compare_every: how many iterations may pass between two comparisons of the replicas.
         check_loader: refuses a body that reads from a DataLoader, or that gives the model other
             inputs when it is run again. Turn it off if the script keeps its own place in the data.
@@ -98,6 +101,9 @@ class Replica:
         state: Sequence[Stateful] = (),
         on_commit: Callable[[Commit], object] | None = None,
         partial_sums: bool = False,
+        # Off, since with it a rank that is a little late skips `on_commit`, which released scripts
+        # may count on. For what it gains, see journal/design/followers-hooks.md.
+        follow: bool = False,
         compare_every: int = 200,
         check_loader: bool = True,
         bucket_bytes: int = 25 << 20,
@@ -178,6 +184,12 @@ class Replica:
         comm._native.save_only_on_entry()  # Only there is the place in the script known.
         comm.share_state(self._healing.save, self._heal)
         comm._sharing.needs_trial = False  # The trial heal does more.
+        # A record has neither another update's inputs, nor the models of earlier `Replica`s.
+        is_plain = self._training_class is Training and not agree and attempts.number == 1
+        if follow and is_plain and policy.may_lose_replicas and isinstance(update, DefaultUpdate):
+            following = Following(attempts, model, update, state, shared, guard)
+            following.is_update_due = lambda: attempts.is_due(self._training._apply)
+            following.on_replayed, self._training.following = self._note_loaded, following
 
     @property
     def iteration(self) -> int:
@@ -327,6 +339,9 @@ class Replica:
     def _heal(self, saved: list[Any]) -> None:
         self._healing.load(saved)
         self._saving.load_if_later()
+        self._note_loaded()
+
+    def _note_loaded(self) -> None:
         self._saving.note_modes()
         self._seeding.take_the_jobs_seed()
 

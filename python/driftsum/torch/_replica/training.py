@@ -17,6 +17,7 @@ from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
 from driftsum.torch._replica.comparison import Comparison
+from driftsum.torch._replica.following import Following
 from driftsum.torch._replica.going_back import GoingBack, KeptWeights
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import TRAIN
@@ -63,6 +64,7 @@ class Training:
     saving: Saving
     seeding: Seeding
     going_back: GoingBack
+    following: Following | None = None
     drops_errors = True
     """Whether the loop's caller can catch a body's errors. A `for` loop can't."""
 
@@ -74,6 +76,7 @@ class Training:
             attempts.loop(TRAIN, name, count, function),
             self.checks.habits.loop(lambda: attempts.updates.value),
             self.seeding.loop(),
+            self.following.loop() if self.following else contextlib.nullcontext(),
         ):
             exits, updates, policy.is_in_loop = leaving.Leaving(attempts), 0, True
             try:
@@ -203,6 +206,7 @@ class Training:
             **exits.votes(),
             **self.seeding.votes(),
             **self.body.own_buffers.votes(),
+            **(self.following.votes() if self.following else {"follows": 0, "awaits": 0}),
         )
         if bounds is None:
             return None
@@ -210,7 +214,13 @@ class Training:
         self.body.own_buffers.hear(bounds)
         if exits.decide(bounds):
             return None
-        if attempts.updates.value >= attempts.position.here.until:
+        is_full = attempts.updates.value >= attempts.position.here.until
+        if self.following:
+            self.following.hear(bounds)
+            if (is_full or bounds["stops"][1]) and self.following.delays_end(bounds):
+                time.sleep(IDLE_S)
+                return None
+        if is_full:
             attempts.at_commit(attempts.end_loop)
             return None
         self.checks.habits.check_optimized()

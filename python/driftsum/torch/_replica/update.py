@@ -17,7 +17,7 @@ class DefaultUpdate:
     """Steps every optimizer, through a `GradScaler` if `state` has one, and then the schedulers."""
 
     def __init__(self, optimizer: Optimizer, state: Sequence[Stateful]) -> None:
-        optimizers, self._scalers = optimizers_in(optimizer, state), scalers_in(state)
+        optimizers, self.scalers = optimizers_in(optimizer, state), scalers_in(state)
         # A wrapper, such as Lookahead, steps the optimizer in it.
         wrapped = {id(it) for outer in optimizers for it in vars(outer).values() if it is not outer}
         self.optimizers = [it for it in optimizers if id(it) not in wrapped]
@@ -51,17 +51,17 @@ class DefaultUpdate:
         for it in self.optimizers:
             code += [it.step, *getattr(it, "_optimizer_step_pre_hooks", {}).values()]
         packages = {str(getattr(it, "__module__", "")).partition(".")[0] for it in code}
-        return not self._scalers and packages <= {"torch", "driftsum"}
+        return not self.scalers and packages <= {"torch", "driftsum"}
 
     def __call__(self) -> None:
         # A scaler refuses an optimizer that has no gradient, as when two take turns.
-        fed = [it for it in self.optimizers if _has_gradients(it) or not self._scalers]
+        fed = [it for it in self.optimizers if _has_gradients(it) or not self.scalers]
         self._stepped.clear()
         for optimizer in fed or self.optimizers:
             if id(optimizer) not in self._stepped:
-                self._scalers[0].step(optimizer) if self._scalers else optimizer.step()
-        if self._scalers:
-            self._scalers[0].update()
+                self.scalers[0].step(optimizer) if self.scalers else optimizer.step()
+        if self.scalers:
+            self.scalers[0].update()
         for scheduler in self.schedulers:
             scheduler.step()
 

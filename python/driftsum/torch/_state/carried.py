@@ -162,17 +162,23 @@ class SharedState:
         """`own` is loaded after the model, and gives that this replica's own buffers back."""
         self.own, self._parts[0] = own, _WholeModel(self._model, own)
 
-    def save(self, state_of: StateOf = state_now) -> list[Any]:
-        """The tree with every tensor emptied, and each tensor's device, layout and bytes."""
-        places, arrays = [], []
+    def save(self, state_of: StateOf = state_now, but: Sequence[Tensor] = ()) -> list[Any]:
+        """The tree with every tensor emptied, and each tensor's device, layout and bytes.
+
+        Those in `but` travel as their index there, for a rank that has the same values already.
+        """
+        places, arrays = list[Any](), list[Any]()
+        known = {_memory(it): at for at, it in enumerate(but) if has_values(local(it))}
         self._finish_kernels()
 
         def take_out(tensor: Tensor) -> Tensor:
             # A sparse tensor travels in the tree.
             if tensor.layout != torch.strided:
                 return tensor
-            places.append((tensor.device.type, self.layout(tensor), _part_of(tensor)))
-            arrays.append(as_bytes(local(tensor).cpu().contiguous()))
+            at = known.get(_memory(tensor)) if known and has_values(local(tensor)) else None
+            place = tensor.device.type, self.layout(tensor), _part_of(tensor)
+            places.append(place if at is None else at)
+            arrays.append(as_bytes(local(tensor).cpu().contiguous()) if at is None else None)
             return torch.empty_like(local(tensor), device="meta")
 
         states = [
@@ -182,7 +188,8 @@ class SharedState:
         torch.save(tree_map_only(Tensor, take_out, states), tree := io.BytesIO())
         return [tree.getvalue(), places, arrays]
 
-    def load(self, saved: list[Any]) -> None:
+    def load(self, saved: list[Any], own: Sequence[Tensor] = ()) -> None:
+        """`own` are this rank's tensors for those that `save` has left out."""
         tree, places, arrays = saved
         contents = zip(places, arrays, strict=True)
         self._finish_kernels()
@@ -191,8 +198,11 @@ class SharedState:
         def put_back(empty: Tensor) -> Tensor:
             if empty.layout != torch.strided:
                 return empty
+            place, array = next(contents)
+            if array is None:
+                return own[int(place)].detach()
             # Files of format 1 don't say which part of the tensor they hold.
-            (device, layout, *held), array = next(contents)
+            device, layout, *held = place
             # PyTorch can't view an empty tensor as another type.
             flat = torch.from_numpy(array).view(empty.dtype) if array.size else None
             part = torch.empty_like(empty, device="cpu") if flat is None else flat.view(empty.shape)
@@ -252,6 +262,11 @@ class SharedState:
         return DTensor.from_local(
             part, self._meshes[mesh], placed, shape=torch.Size(shape), stride=stride
         )
+
+
+def _memory(tensor: Tensor) -> object:
+    part = local(tensor)
+    return type(tensor.data), part.device, part.data_ptr(), part.dtype, part.shape, part.stride()
 
 
 def _part_of(tensor: Tensor) -> list[tuple[int, int]]:
