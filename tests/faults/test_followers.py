@@ -15,8 +15,8 @@ from training import SIZE, Trainer, assert_same_state
 
 import driftsum
 
-# The iteration in which the fault comes.
-FAULT = 4
+# The iteration in which the fault comes. It is the first with a grace, so every replica is in it.
+FAULT = 2
 # Three replicas of one rank, or of two ranks on two hosts. The last rank meets the fault.
 LAYOUTS = {1: [[0], [1], [2]], 2: [[0, 1], [2, 3], [4], [5]]}
 sharded_or_not = pytest.mark.parametrize("size", LAYOUTS)
@@ -77,8 +77,8 @@ class Follower(Trainer):
             self.iterate()
 
 
-def start(launch, kind, folder, size, **options):
-    job = launch(LAYOUTS[size], replica_size=size, max_missing=size, patience="3s", **options)
+def start(launch, kind, folder, size):
+    job = launch(LAYOUTS[size], replica_size=size, max_missing=size, patience="60s")
     job.run(lambda comm: kind(comm, folder) and None)
     job.start(lambda _: MEMORY.trainer.until_back())
     return job

@@ -20,7 +20,8 @@ from torch_jobs import batch, die, replace, started  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
 from driftsum.torch._replica import following  # noqa: E402
 
-FAULT = 4
+# The first iteration with a grace, so every replica is in it.
+FAULT = 2
 
 
 class Counting(nn.Module):

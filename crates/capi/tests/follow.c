@@ -61,19 +61,19 @@ int main(int argc, char **argv) {
     assert(driftsum_share_state(comm, save, load, &program) == DRIFTSUM_OK);
     assert(driftsum_share_updates(comm, record, after, NULL, &program) == DRIFTSUM_INVALID_ARGUMENT);
     assert(driftsum_share_updates(comm, record, after, replay, &program) == DRIFTSUM_OK);
-    for (bool is_whole = false; !is_whole || driftsum_committed(comm) <= 5;) {
+    for (bool is_whole = false; !is_whole || driftsum_committed(comm) <= 3;) {
         driftsum_iteration *iteration;
         assert(driftsum_iteration_begin(comm, &iteration) == DRIFTSUM_OK);
         uint64_t number = driftsum_iteration_number(iteration);
         assert(program.state.blocks == number);
         poll(NULL, 0, 20);
-        while (driftsum_rank(comm) == 1 && number >= 4 && access(argv[1], F_OK) != 0) poll(NULL, 0, 10);
+        while (driftsum_rank(comm) == 1 && number >= 2 && access(argv[1], F_OK) != 0) poll(NULL, 0, 10);
         program.sum = number + driftsum_rank(comm);
         driftsum_all_reduce(comm, &program.sum, 1, DRIFTSUM_UINT64, DRIFTSUM_SUM, NULL);
         if (driftsum_iteration_commit(iteration, update, &program) == DRIFTSUM_OK) {
             program.state.blocks++;
             is_whole = driftsum_iteration_has(iteration, 0) && driftsum_iteration_has(iteration, 1);
-            if (number >= 4 && !driftsum_iteration_has(iteration, 1)) fclose(fopen(argv[1], "w"));
+            if (number >= 2 && !driftsum_iteration_has(iteration, 1)) fclose(fopen(argv[1], "w"));
         }
         driftsum_iteration_free(iteration);
     }
