@@ -25,3 +25,4 @@
 | [the-last-check](the-last-check.md) | Did each promise hold after the last changes to the library? |
 | [the-checks-of-0.2.0](the-checks-of-0.2.0.md) | What did new checks find, what did the fixes break, and what did they cost? |
 | [breaking-the-budget-and-landing](breaking-the-budget-and-landing.md) | Do the budget, landing and the constant watch keep their promises on real processes, and are their tests as strict? |
+| [breaking-followers-and-ways](breaking-followers-and-ways.md) | Do followers, the table of ways and standbys keep their promises on real processes, and are their tests as strict? |

@@ -115,3 +115,15 @@ the replicas differ after 0 iterations: optimizer.param_groups.0.lr is (0.2) on 
 ```
 
 The cause is a setting that differs, state that isn't in `state`, an `update` that isn't deterministic, or faulty hardware.
+
+## Which guesses could still go?
+
+Later we looked for 300 more lines to delete, by refusing a use at the start of a healthy run. A search for unused and repeated code found none. These guesses were weighed by reading, and all stayed:
+
+| the guess | lines | what a refusal would do |
+|---|---|---|
+| which of a callback's attributes are state | 614 | It would refuse every timer and every list of losses, and come in mid-run for an attribute that changes late |
+| which files a replay must leave alone | 176 | A healthy run can't know which lines write the state, so old files would be overwritten again |
+| whether a freeze at a save will last | 139 | It would come at a save, after the training that the save is to keep |
+| each rank's average of a buffer, under Lightning | 89 | No setting of `WeightAveraging` avoids the case, so there is no upgrade step |
+| which phase an Accelerate script has begun with | 45 | It would end neither F8 nor GS8, whose scripts make the same calls as right ones |
