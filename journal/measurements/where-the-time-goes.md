@@ -133,3 +133,4 @@ The questions, each written before its run:
 1. The new transport has run on at most 16 real hosts, and loses a little on the lab's steady ones. Does it win or lose on separate machines, of which some are starved, and does anything break with more peers?
    128 machines have 11 rows and 16 sets. Old and new take turns there, since speeds vary between runs.
 2. It lost, since starved hosts received too much. Do the rules for silent peers and for a starved host's inward speed mend that? 96 machines have enough starved ones.
+3. Waits were then level, but more bytes were sent and some were dropped. Does that end if a host's inward speed is no longer tied to its outward speed, or with half as much in flight for pauses?
