@@ -18,6 +18,7 @@ with Hosts(8, "--restart --spares 2 --host-timeout 1s", replica_size=3, patience
     job.program[1] = "train.py"
     job.launch(*range(8))
     assert job.trains(60, ranks=6), "the job did not start"
+    assert until(lambda: len({it["rank"] for it in job.commits()}) == 6, 60), "a rank is silent"
     for _ in range(3):
         homes = {it["rank"]: it["host"] for it in job.commits()}
         job.plug(1, homes[0], homes[4])
