@@ -110,7 +110,7 @@
 | [watching-all-the-time](watching-all-the-time.md) | How can a host that freezes while all compute cost nothing, and a short pause stay free? |
 | [followers](followers.md) | How can a late replica miss an iteration, and return with no heal? It replays records of the updates that it has missed, and is left out after a fraction of an iteration. |
 | [followers-hooks](followers-hooks.md) | What must a program give, so that its replicas can follow? |
-| [a-warm-standby](a-warm-standby.md) | Can a killed rank's replacement have its imports done already? A trial, with its patch. |
+| [a-warm-standby](a-warm-standby.md) | Can a killed rank's replacement have its imports done already, and be no different from a cold start? |
 | [a-crash-keeps-the-step](a-crash-keeps-the-step.md) | Must a view change throw the open step away? |
 | [repeat-the-sums](repeat-the-sums.md) | When may an attempt go on in the next view? |
 | [automatic-checkpoints](automatic-checkpoints.md) | How a job saves itself, and resumes |

@@ -154,9 +154,15 @@ impl Relays {
     /// Makes a pipe whose lines go to `sink`.
     pub fn open(&mut self, sink: Sink, prefix: &str) -> io::Result<PipeWriter> {
         let (pipe, writer) = io::pipe()?;
+        self.adopt(pipe, sink, prefix)?;
+        Ok(writer)
+    }
+
+    /// The same for a pipe that exists.
+    pub fn adopt(&mut self, pipe: PipeReader, sink: Sink, prefix: &str) -> io::Result<()> {
         rustix::io::ioctl_fionbio(&pipe, true)?;
         self.0.push(OutputPipe { pipe, sink, prefix: prefix.to_owned(), unfinished: Vec::new() });
-        Ok(writer)
+        Ok(())
     }
 
     /// Copies lines until there is other input, or for at most `limit`. It may return sooner.

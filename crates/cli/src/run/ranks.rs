@@ -19,10 +19,14 @@ use super::budget::Budget;
 use super::lifeline::Lifeline;
 use super::output::{Relays, Sink};
 use super::say;
-use super::share::Share;
+use super::share::{Share, Variables};
+use super::standby::{Candidate, Line, Program, Standby, Standbys};
 
 /// Keeps a rank that fails at once from spinning.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// A process that has been in a job for this long doesn't fail at once. It gets a standby, and is replaced with no delay.
+const SETTLED_AFTER: Duration = Duration::from_secs(10);
 
 /// Asks a rank for its stack. A process that has no handler ignores it.
 const STACK_SIGNAL: Signal = Signal::URG;
@@ -41,7 +45,10 @@ const EXITS_SHOWN: usize = 12;
 struct Process {
     child: Child,
     lifeline: Lifeline,
+    /// It has one if it was a standby.
+    line: Option<Line>,
     began: Instant,
+    joined_at: Option<Instant>,
     /// The names of the jobs that it has been in.
     jobs: BTreeSet<String>,
     /// See [`Report::too_late`].
@@ -50,6 +57,26 @@ struct Process {
     hung_since: Option<Instant>,
     /// It is to be killed for another rank's sake, as soon as it has no last copy of a shard.
     doomed_since: Option<Instant>,
+}
+
+impl Process {
+    fn new(child: Child, lifeline: Lifeline, line: Option<Line>) -> Process {
+        Process {
+            child,
+            lifeline,
+            line,
+            began: Instant::now(),
+            joined_at: None,
+            jobs: BTreeSet::new(),
+            is_too_late: false,
+            hung_since: None,
+            doomed_since: None,
+        }
+    }
+
+    fn has_settled(&self) -> bool {
+        self.joined_at.is_some_and(|at| at.elapsed() >= SETTLED_AFTER)
+    }
 }
 
 enum State {
@@ -76,6 +103,8 @@ struct Rank {
     budget: Budget,
     /// The last exit was not the rank's own fault.
     is_excused: bool,
+    /// See [`SETTLED_AFTER`].
+    had_settled: bool,
     /// The job has finished without it, which is no failure.
     was_out: bool,
     /// It has been started again since the job finished, in case the program has another.
@@ -97,6 +126,10 @@ impl Rank {
 
     fn has_joined(&self) -> bool {
         self.process().is_some_and(|it| !it.jobs.is_empty())
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.state, State::Idle | State::Failed | State::GivenUp | State::Ended)
     }
 
     fn has_succeeded(&self) -> bool {
@@ -128,6 +161,8 @@ pub struct Ranks {
     key: Option<String>,
     ranks: Vec<Rank>,
     tied_replica_size: Option<u32>,
+    /// Only a transactional job has them. Any other goes on without a rank, or starts again as a whole.
+    standbys: Option<Standbys>,
     began: Instant,
     /// No rank is started again.
     is_stopping: bool,
@@ -144,20 +179,20 @@ impl Ranks {
             failure_in_job: None,
             budget,
             is_excused: false,
+            had_settled: false,
             was_out: false,
             has_looked_ahead: false,
             ends_by: None,
             slowest_start: None,
         };
         let ranks = share.ranks.clone().map(due).collect();
-        Ranks { share, command, key, ranks, tied_replica_size: None, began, is_stopping: false }
+        let (tied_replica_size, standbys) = (None, None);
+        Ranks { share, command, key, ranks, tied_replica_size, standbys, began, is_stopping: false }
     }
 
     /// Whether no process runs, or is about to.
     pub fn have_ended(&self) -> bool {
-        self.ranks.iter().all(|it| {
-            matches!(it.state, State::Idle | State::Failed | State::GivenUp | State::Ended)
-        })
+        self.ranks.iter().all(Rank::has_ended)
     }
 
     /// Whether some rank waits for the job to end, or to start again.
@@ -240,50 +275,67 @@ impl Ranks {
                 }
             }
         }
+        self.tend_standbys();
         Ok(failed)
     }
 
-    fn spawn(&self, index: usize, relays: &mut Relays) -> io::Result<Process> {
-        let Rank { number: rank, ref exits, budget, .. } = self.ranks[index];
-        let mut command = Command::new(&self.command[0]);
-        command.args(&self.command[1..]).envs(self.share.environment(rank, exits.len() as u32));
-        // torchrun's name for it. A rank reads it to learn that it will be restarted if it fails.
-        command.env("TORCHELASTIC_MAX_RESTARTS", budget.limit().to_string());
-        command.env_remove(KEY_VARIABLE);
-        if let Some(key) = &self.key {
-            command.env(KEY_VARIABLE, key);
-            command.env(STACK_SIGNAL_VARIABLE, STACK_SIGNAL.as_raw().to_string());
-        }
+    fn spawn(&mut self, index: usize, relays: &mut Relays) -> io::Result<Process> {
+        let Rank { number, ref exits, budget, .. } = self.ranks[index];
+        let variables = self.share.environment(number, exits.len() as u32);
         let width = (self.share.world_size - 1).to_string().len();
-        let prefix = format!("[{rank:width$}] ");
+        let prefix = format!("[{number:width$}] ");
+        let standby = self.standbys.as_mut().and_then(|it| it.release(number, &variables));
+        if let Some(Standby { child, lifeline, line, outputs: [output, errors] }) = standby {
+            relays.adopt(output, Sink::Stdout, &prefix)?;
+            relays.adopt(errors, Sink::Stderr, &prefix)?;
+            return Ok(Process::new(child, lifeline, Some(line)));
+        }
+        let mut command = command(&self.command, &variables, self.key.as_deref(), budget);
         command.stdin(Stdio::null()).stdout(relays.open(Sink::Stdout, &prefix)?);
         command.stderr(relays.open(Sink::Stderr, &prefix)?);
-        // Give each rank its own process group, so that it gets Ctrl-C once, from us, and not also from the terminal.
-        command.process_group(0);
-        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let (lifeline, jobs) = (Lifeline::attach(&mut command)?, BTreeSet::new());
-        Ok(Process {
-            child: command.spawn()?,
-            lifeline,
-            began: Instant::now(),
-            jobs,
-            is_too_late: false,
-            hung_since: None,
-            doomed_since: None,
-        })
+        let lifeline = Lifeline::attach(&mut command)?;
+        Ok(Process::new(command.spawn()?, lifeline, None))
+    }
+
+    /// No standby is started while some rank is starting, since the job may be waiting for that.
+    fn tend_standbys(&mut self) {
+        let Some(standbys) = self.standbys.as_mut().filter(|it| it.are_due()) else { return };
+        let is_calm = self.ranks.iter().all(|it| it.has_joined() || it.has_ended());
+        let candidate = |rank: &Rank| {
+            let restarts = rank.exits.len() + usize::from(rank.process().is_some());
+            let settled = rank.process().filter(|it| is_calm && it.has_settled());
+            Candidate {
+                rank: rank.number,
+                variables: self.share.environment(rank.number, restarts as u32),
+                settled: settled.map(|it| Pid::from_child(&it.child)),
+            }
+        };
+        let candidates =
+            Vec::from_iter(self.ranks.iter().filter(|it| !it.has_ended()).map(candidate));
+        let (key, budget) = (self.key.as_deref(), self.ranks[0].budget);
+        standbys.tend(&candidates, |words, it| command(words, &it.variables, key, budget));
     }
 
     /// If this was a rank's process, and the rank might be started again, returns its number. [`Ranks::settle`] must follow.
     pub fn handle_exit(&mut self, pid: Pid, status: ExitStatus) -> Option<Number> {
         let is_it = |it: &Process| Pid::from_child(&it.child) == pid;
+        self.standbys.iter_mut().for_each(|it| it.handle_exit(pid));
         let rank = self.ranks.iter_mut().find(|rank| rank.process().is_some_and(is_it))?;
+        if let State::Running(Process { line: Some(line), .. }) = &mut rank.state
+            && !line.has_taken_over()
+            && !self.is_stopping
+        {
+            // The program has not begun, so this counts as no restart.
+            rank.state = State::Due(Instant::now());
+            return None;
+        }
         let process = rank.process()?;
         process.lifeline.handle_exit(&process.child, status);
         let given =
             process.hung_since.filter(|_| process.jobs.is_empty()).map(|at| at - process.began);
         let took_part = rank.has_joined() && !process.is_too_late;
-        rank.is_excused = process.doomed_since.is_some();
+        (rank.is_excused, rank.had_settled) =
+            (process.doomed_since.is_some(), process.has_settled());
         rank.slowest_start = rank.slowest_start.max(given);
         if took_part {
             rank.failure_in_job = Some(status).filter(|it| !it.success());
@@ -304,12 +356,15 @@ impl Ranks {
             return rank.state = State::Ended;
         }
         let is_free = may_be_free && (rank.is_excused || fate == Fate::RestartFreely);
+        // A replacement must not meet the old processes of its replica in another library. They are killed during the delay.
+        let is_at_once = rank.had_settled && self.tied_replica_size.is_none_or(|it| it == 1);
+        let delay = if is_at_once { Duration::ZERO } else { RESTART_DELAY };
         let next;
         (rank.state, next) = match fate {
             Fate::Leave => (State::Idle, ""),
             Fate::Fail => (State::Failed, "; it is too late to start it again"),
             _ if is_free || rank.budget.spend(self.began.elapsed()) => {
-                (State::Due(Instant::now() + RESTART_DELAY), "; starting it again")
+                (State::Due(Instant::now() + delay), "; starting it again")
             }
             _ => (State::GivenUp, "; any others go on"),
         };
@@ -372,6 +427,7 @@ impl Ranks {
             if let State::Running(process) = &mut rank.state {
                 let took = process.jobs.is_empty().then(|| process.began.elapsed());
                 rank.slowest_start = rank.slowest_start.max(took);
+                process.joined_at.get_or_insert_with(Instant::now);
                 process.jobs.insert(job.to_owned());
                 process.is_too_late = too_late.0.contains(&rank.number);
             }
@@ -385,6 +441,11 @@ impl Ranks {
     pub fn follow(&mut self, reports: &[&Report], hang_timeout: Duration) {
         let tied = reports.iter().find_map(|it| it.tied_replica_size);
         self.tied_replica_size = tied.or(self.tied_replica_size);
+        let mut settings = reports.iter().filter_map(|it| it.orders.record.settings());
+        let may_restart = !self.is_stopping && self.ranks[0].budget.limit() > 0;
+        if self.standbys.is_none() && may_restart && settings.any(|it| it.replica_size.is_some()) {
+            self.standbys = Program::parse(&self.command).map(Standbys::new);
+        }
         for Rank { number, state, slowest_start, ends_by, .. } in &mut self.ranks {
             let count =
                 |by| reports.iter().filter(|it| it.ends_by.contains(&(*number, by))).count();
@@ -447,7 +508,7 @@ impl Ranks {
 
     /// Starts no rank any more.
     pub fn stop(&mut self) {
-        self.is_stopping = true;
+        (self.is_stopping, self.standbys) = (true, None);
         for rank in self.ranks.iter_mut().filter(|it| it.process().is_none()) {
             rank.state = State::Ended;
         }
@@ -468,6 +529,29 @@ impl Ranks {
         }
         self.ranks.iter().find_map(Rank::failure)
     }
+}
+
+/// What starts a rank's process, but for its lifeline and its standard streams.
+fn command(
+    words: &[OsString],
+    variables: &Variables,
+    key: Option<&str>,
+    budget: Budget,
+) -> Command {
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).envs(variables.iter().cloned());
+    // torchrun's name for it. A rank reads it to learn that it will be restarted if it fails.
+    command.env("TORCHELASTIC_MAX_RESTARTS", budget.limit().to_string());
+    command.env_remove(KEY_VARIABLE);
+    if let Some(key) = key {
+        command.env(KEY_VARIABLE, key);
+        command.env(STACK_SIGNAL_VARIABLE, STACK_SIGNAL.as_raw().to_string());
+    }
+    // Give each rank its own process group, so that it gets Ctrl-C once, from us, and not also from the terminal.
+    command.process_group(0);
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    command
 }
 
 fn describe(status: ExitStatus) -> String {

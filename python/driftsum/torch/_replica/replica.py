@@ -3,7 +3,9 @@
 import contextlib
 import functools
 import inspect
+import marshal
 import math
+import os
 import sys
 import time
 import weakref
@@ -184,6 +186,7 @@ class Replica:
         comm._native.save_only_on_entry()  # Only there is the place in the script known.
         comm.share_state(self._healing.save, self._heal)
         comm._sharing.needs_trial = False  # The trial heal does more.
+        _show_environment()
         # A record has neither another update's inputs, nor the models of earlier `Replica`s.
         is_plain = self._training_class is Training and not agree and attempts.number == 1
         if follow and is_plain and policy.may_lose_replicas and isinstance(update, DefaultUpdate):
@@ -426,3 +429,10 @@ def _own_group(size: int, is_apart: bool) -> dist.ProcessGroup | None:
     return (
         cast(dist.ProcessGroup, dist.new_group(backend="gloo")) if dist.is_initialized() else None
     )
+
+
+@functools.cache
+def _show_environment() -> None:
+    """Tells the launcher's standby whether the script sets variables before its later imports."""
+    if "DRIFTSUM_LAUNCHER" in os.environ and hasattr(os, "memfd_create"):
+        os.write(os.memfd_create("driftsum-environment"), marshal.dumps(dict(os.environb)))
