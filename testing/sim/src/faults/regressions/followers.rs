@@ -263,3 +263,16 @@ fn a_return_does_not_abort_the_attempt_that_another_drop_interrupts() {
     let is_right = |run: &Run| run.aborts == 0 && run.missing.contains(&vec![1, 2]);
     run(adjust, is_right).reach(&["an attempt goes on", IS_BACK]);
 }
+
+/// If rank 1 were left out, rank 0's death would lose the state.
+#[test]
+fn a_little_lateness_does_not_leave_a_single_copy_of_the_state() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 2, 1);
+        case.cluster.settings.patience = ms(5000).unwrap();
+        let (trigger, delay) = (Trigger::PreviousBegins, ms(1800).unwrap());
+        let kill = PlannedFault { trigger, delay, ..pause(Kind::KillRank, 0, 0, 100) };
+        case.schedule = vec![pause(Kind::PauseRank, 1, 4, 2500), kill];
+    };
+    run(adjust, |_| true).reach(&["KillRank during PauseRank"]);
+}
