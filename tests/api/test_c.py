@@ -62,11 +62,11 @@ def test_a_program_resumes_from_its_jobs_own_checkpoint(build, tmp_path):
 
 
 def test_a_late_rank_replays_the_updates_that_it_has_missed(build, tmp_path):
-    launcher = ["driftsum", "run", "-n2", build("crates/capi/tests/follow.c", "cc", "-std=c11")]
+    launcher = ["driftsum", "run", "-n3", build("crates/capi/tests/follow.c", "cc", "-std=c11")]
     settings = {"replica_size": 1, "max_missing": 1, "patience": "60s"}
     output = run_together([*launcher, tmp_path / "gone on"], **settings)
     totals, replays = zip(*re.findall(r"total (\d+), replays (\d+)", output), strict=True)
-    assert len(totals) == 2 and totals[0] == totals[1] and sum(map(int, replays)) > 0, output
+    assert len(totals) == 3 and len(set(totals)) == 1 and sum(map(int, replays)) > 0, output
 
 
 def test_the_report_names_a_slow_nic(build, tmp_path):

@@ -1,4 +1,4 @@
-/* Rank 1 is late until rank 0 has gone on without it, and then replays the updates that it has missed. */
+/* Rank 1 is late until the others have gone on without it, and then replays the updates that it has missed. */
 #define _POSIX_C_SOURCE 200809L
 #include <assert.h>
 #include <poll.h>
@@ -72,7 +72,8 @@ int main(int argc, char **argv) {
         driftsum_all_reduce(comm, &program.sum, 1, DRIFTSUM_UINT64, DRIFTSUM_SUM, NULL);
         if (driftsum_iteration_commit(iteration, update, &program) == DRIFTSUM_OK) {
             program.state.blocks++;
-            is_whole = driftsum_iteration_has(iteration, 0) && driftsum_iteration_has(iteration, 1);
+            is_whole = driftsum_iteration_has(iteration, 0) && driftsum_iteration_has(iteration, 1) &&
+                       driftsum_iteration_has(iteration, 2);
             if (number >= 2 && !driftsum_iteration_has(iteration, 1)) fclose(fopen(argv[1], "w"));
         }
         driftsum_iteration_free(iteration);
