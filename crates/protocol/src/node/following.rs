@@ -99,6 +99,18 @@ impl<M: Memory> Node<M> {
         view.replicas.iter().any(|it| it.is_stalled() || !it.can_spare(&ranks, true))
     }
 
+    /// A follower that has asked to return waits for a commit, which a hung rank here may be holding up. Once the follower is
+    /// in, the job can do without that rank.
+    pub(super) fn hasten_returns(&mut self, now: Time) {
+        if self.stragglers.is_stuck(now, &snapshot!(self))
+            && self.membership.awaits_admission()
+            && let Some(epoch) = self.view().map(|view| view.epoch)
+        {
+            tracing::debug!("a return can't wait for the commit");
+            self.membership.redo(epoch);
+        }
+    }
+
     /// The local members that the next view has to learn would follow. One that is being healed is not among them.
     pub(super) fn new_followers(&self) -> Bits {
         let Some(view) = self.view() else { return Bits::default() };

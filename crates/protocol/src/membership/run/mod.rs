@@ -188,6 +188,10 @@ impl Run {
         matches!(&self.role, Role::Voter(voter) if voter.has_requests())
     }
 
+    pub fn has_admits(&self) -> bool {
+        matches!(&self.role, Role::Voter(voter) if voter.has_admits())
+    }
+
     /// The agents to ask whether the job still has ranks. A learner has none, unless its claim may yet be granted.
     pub fn witnesses(&self, now: Time, patience: Duration) -> Witnesses {
         let hosts = match (&self.role, self.host) {

@@ -276,3 +276,14 @@ fn a_little_lateness_does_not_leave_a_single_copy_of_the_state() {
     };
     run(adjust, |_| true).reach(&["KillRank during PauseRank"]);
 }
+
+/// Only one replica may be out. Rank 1 is, and has asked to return by the time that rank 2 has hung for `patience`.
+#[test]
+fn a_follower_takes_the_place_of_a_rank_that_hangs_while_it_is_out() {
+    let adjust = |case: &mut Case| {
+        replicas(case, 4, 1);
+        case.schedule =
+            vec![pause(Kind::PauseRank, 1, 4, 1200), pause(Kind::PauseRank, 2, 5, 8000)];
+    };
+    run(adjust, |run| run.missing[..4].contains(&vec![2])).reach(&["can't wait for the commit"]);
+}
