@@ -109,6 +109,7 @@
 | [a-short-limit-for-silence](a-short-limit-for-silence.md) | Can a silent host be left out after 2 s, without evicting live ones? |
 | [watching-all-the-time](watching-all-the-time.md) | How can a host that freezes while all compute cost nothing, and a short pause stay free? |
 | [followers](followers.md) | How can a late replica miss an iteration, and return with no heal? It replays records of the updates that it has missed, and is left out after a fraction of an iteration. |
+| [followers-feed](followers-feed.md) | How do records and snapshots reach a follower at the link's speed, and what is kept for it? |
 | [followers-hooks](followers-hooks.md) | What must a program give, so that its replicas can follow? |
 | [a-warm-standby](a-warm-standby.md) | Can a killed rank's replacement have its imports done already, and be no different from a cold start? |
 | [a-crash-keeps-the-step](a-crash-keeps-the-step.md) | Must a view change throw the open step away? |

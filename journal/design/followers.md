@@ -21,7 +21,7 @@ The first build had records, snapshots and the grace, and none of [the lab's thr
 | a host's only NIC is slow, with `max_slowdown` | 0.36 | 0.69 | 0.80 |
 | a killed host returns on a link at a twentieth | no commit for 90 s | 0.92 | 0.70 |
 
-A return stops the others for 0.5 s, the time of one record, where a heal took 3.7 s.
+A return stops the others for 0.5 s, the time of one record, where a heal took 3.7 s. [The runs with those corrections](../measurements/goodput.md) give 0.84 for the first row, 0.73 for a kill every 10 s, and 0.86 for the slow NIC.
 
 ## The rules, as built
 

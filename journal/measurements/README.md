@@ -8,6 +8,7 @@
 | [scale](scale.md) | What broke on the way to 1,000 hosts? |
 | [separate-machines](separate-machines.md) | What happens on real, separate VMs? |
 | [where-the-time-goes](where-the-time-goes.md) | How far from the limit is the main job on hundreds of machines, and why? |
+| [goodput](goodput.md) | How much training do faults and late ranks cost with followers, and where does the rest go? |
 | [lab-sandbox](lab-sandbox.md) | How does the lab leave nothing behind? |
 | [a-lab-for-groups-and-other-networks](a-lab-for-groups-and-other-networks.md) | How does it measure sharded jobs, and other networks? |
 | [tighter-floors](tighter-floors.md) | Are the worst steps slow, or is their floor too low? |
