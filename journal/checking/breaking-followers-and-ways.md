@@ -1,7 +1,7 @@
 # Do followers, the table of ways and standbys keep their promises on real processes?
 
 Someone who wrote none of them tried to break them. **No sum was wrong, no replica differed, and no drain or pre-emption lost a commit.**
-Followers had two faults of design: one kill could lose the state, and the guide's way to end a job could go on for ever. The machine had 32 cores and a load of 50 to 90, so no run here says anything about speed.
+Followers had two faults of design: one kill could lose the state, and the guide's way to end a job could go on for ever. Both are mended. The machine had 32 cores and a load of 50 to 90, so no run here says anything about speed.
 
 ## What was checked
 
@@ -45,7 +45,8 @@ RDMA, GPUs, FSDP2, spares, hosts that are short of memory, bonds and long paths 
 | there are two replicas, one is 2 s late once, and the other is killed 0.3 s later (`one_kill.py`) | finishes | **`StateLost`**: the grace had left one holder |
 | one rank always takes 0.7 s where the others take 0.1 s, and the job goes on until a commit has everyone, as the guide said | waits for that rank | **never ends**. The rank replayed 901 of 903 commits, so its batches were never used either |
 
-`Replica` ends such a job by itself, with empty iterations. Under `Replica`, a pre-empted follower's host also warned that its rank could not save, though nothing was lost.
+Since d65cbf60 no grace leaves a single copy, and `one_kill.py` finishes. One more run of the first workload, with 189 commits, passed on that code.
+The guide now ends a job with empty iterations, as `Replica` does by itself, and says that such a rank never contributes. Under `Replica`, a pre-empted follower's host also warned that its rank could not save, though nothing was lost.
 
 ## The second reading
 
@@ -53,11 +54,13 @@ RDMA, GPUs, FSDP2, spares, hosts that are short of memory, bonds and long paths 
 |---|---|
 | 0c519653's unit tests of the transport | As strict. Only the packets' fields and numbers changed. |
 | 0e003ff6, 60f0fbf2 | Stricter, or only new checks. The second changes a workload after a failure, but keeps its limits, and must now meet its fault. |
-| 54d68f45 | The same six mutations, by reading. They were not run. |
-| c310ba46 | The same assertions, with an earlier fault and a longer `patience`. |
+| 54d68f45, e25947a8 | The same seven mutations, by reading. They were not run. |
+| c310ba46, 61b411b0, 6135c92f | The same assertions, with an earlier fault and a longer `patience`, a third rank, or a wait for the test's own set-up. |
+| c8042d8d | It keeps open stalls in view, and guards no promise. Seeds run as before. |
 | 3d2be475, 01bfdae5 | As strict for the new rules. **Narrower** in one way: the test that a starved processor hides no slow path now starts from a finished figure of lag, so it no longer tests how those waits are left out. |
 | d997f759, 1bbd8fe5 | Unchanged for programs without hooks. With hooks, any lateness of 188 ms justifies a drop, so only the regression cases would notice a grace that is too short. |
 | f8615bf4 | Old scenarios run as before. The new test excuses every drop of a healthy rank, and would pass with no replay. |
+| 799f39d3 | **Weaker**: that test was eased after it had failed under load. It still finds a wrong sum or state, but would now pass if no follower ever returned. Only `test_followers.py` and the simulator hold that. |
 | 9a5f7a11 | **Weaker**, with the promise. And a rank that has once been hurried is excused for the rest of its life, and not only until its next commit. |
 | 19668bcc | **Weaker**: a checker was changed after a seed had failed. The excuse needs two live hosts that spares replace in one view, and the reason is sound. But a host that has been heard again for 11 s may then lose its place, and no test bounds that time. |
 
