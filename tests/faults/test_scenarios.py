@@ -35,15 +35,29 @@ def test_transactions_hold_in_chaos() -> None:
     assert summary["errors"] == {}
 
 
+def assert_followed(summary) -> None:
+    """A busy machine may also hold a rank up after it has told the lab of its call."""
+    assert [it for it in summary["violations"] if "lacks healthy ranks" not in it["detail"]] == []
+
+
 def test_followers_hold_in_chaos() -> None:
     summary = run_lab(
         SCENARIOS / "heal.toml", "--chaos", 1, "--duration", "20s", "--set", "followers=true"
     )
-    # On a busy machine a healthy rank may be later than the grace, and then follows too.
-    of_absence = "lacks healthy ranks", "missed completed steps", "never came back", "Closed"
-    found = [it for it in summary["violations"] if not any(map(it["detail"].count, of_absence))]
-    assert (found, set(summary["errors"]) - {"Closed"}) == ([], set())
+    assert_followed(summary)
+    assert set(summary["errors"]) <= {"Closed"}
     assert sum(summary["faults"].values()) >= 5
+
+
+def test_a_late_replica_returns_by_records_alone() -> None:
+    late = "events=[{ step = 2, kind = 'late', ranks = [5], delay_ms = 4000, for_steps = 2 }]"
+    settings = late, "followers=true", "patience_s=60", "max_missing=8"
+    options = (word for it in settings for word in ("--set", it))
+    summary = run_lab(SCENARIOS / "heal.toml", "--steps", 30, *options)
+    assert_followed(summary)
+    missing = [5 in step["missing"] for step in summary["steps"]]
+    assert True in missing and False in missing[missing.index(True) :]
+    assert not any(5 in step["healed"] for step in summary["steps"])
 
 
 def test_an_admission_aborts_no_iteration() -> None:

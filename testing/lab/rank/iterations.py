@@ -108,6 +108,8 @@ class TransactionalRank(Rank):
     def replay(self, results: list[Floats]) -> None:
         assert not any(map(data.stray, results)), "a wrong record"
         self.add_to_fold(results)
+        # As after a load, its next step doesn't follow its last.
+        self.incarnation += 1
 
     def add_to_fold(self, results: list[Floats]) -> None:
         for result in results:

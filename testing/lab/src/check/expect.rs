@@ -9,6 +9,8 @@ use crate::show::list;
 
 /// A rank whose fault ended this long before the last step must be in that step.
 const COMEBACK_S: f64 = 5.0;
+/// With followers, a replica that calls this long after the first may be left out.
+const LEAST_GRACE_S: f64 = 0.2;
 
 /// A fault that allows one rank to be missing from steps, until that rank has been seen in a step
 /// again.
@@ -29,6 +31,10 @@ impl<'a> Checker<'a> {
             exemptions.clear();
             touched = self.killed_in_transactions();
         }
+        if self.has_followers() {
+            let missing = self.record.commits.iter().map(|it| &self.record.rank_lists[it.missing]);
+            touched.extend(missing.flatten());
+        }
         let all = self.record.steps * self.scenario.buckets;
         let due = if self.scenario.expect == Expect::Stall { self.stall(rounds) } else { all };
         self.stops(rounds, &touched);
@@ -37,6 +43,24 @@ impl<'a> Checker<'a> {
         if self.scenario.expect == Expect::Survivors {
             self.came_back(rounds, &exemptions);
         }
+    }
+
+    /// Any replica may then be out for a while, since a busy machine can make it late. `members` checks that it was.
+    fn has_followers(&self) -> bool {
+        let scenario = self.scenario;
+        scenario.transactions && scenario.followers && scenario.max_missing >= scenario.groups()
+    }
+
+    /// Whether some rank of this one's replica had not called the step within the least grace.
+    fn was_late(&self, rank: usize, number: u64, rounds: &[Round]) -> bool {
+        let rounds = &rounds[rounds.partition_point(|it| it.number < number)..];
+        let rounds = rounds.iter().take_while(|it| it.number == number);
+        let due =
+            rounds.clone().map(Round::first_called).fold(f64::INFINITY, f64::min) + LEAST_GRACE_S;
+        let in_time = |mate| {
+            rounds.clone().flat_map(|it| &it.calls).any(|it| it.rank == mate && it.called <= due)
+        };
+        !self.scenario.with_replicas(&[rank]).into_iter().all(in_time)
     }
 
     fn exemptions(&self) -> Vec<Exemption<'a>> {
@@ -121,6 +145,9 @@ impl<'a> Checker<'a> {
                 exemption.back = called > exemption.interval.until + self.scenario.patience_s + 1.0
                     && members.binary_search(&exemption.rank).is_ok();
             }
+            absent.retain(|&rank| {
+                !(self.has_followers() && self.was_late(rank, round.number, rounds))
+            });
             absent.retain(|&rank| reported.insert(rank));
             if !absent.is_empty() {
                 let (step, ranks) = (round.number, list(&absent));
@@ -143,6 +170,13 @@ impl<'a> Checker<'a> {
         };
         let mut absent: Vec<_> = exemptions.iter().map(|exemption| exemption.rank).collect();
         absent.retain(|&rank| !members.contains(&rank) && !cannot(rank));
+        // A follower that has come back may be late again.
+        let is_back = |it: &Exemption| {
+            let mut commits = self.record.commits.iter();
+            self.has_followers()
+                && commits.any(|own| own.rank == it.rank && own.voted > it.interval.until)
+        };
+        absent.retain(|&rank| !exemptions.iter().filter(|it| it.rank == rank).all(is_back));
         if !absent.is_empty() {
             self.flag(Rule::Expected, format!("ranks {} never came back", list(&absent)));
         }

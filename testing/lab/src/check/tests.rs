@@ -237,20 +237,43 @@ fn a_rank_that_is_handed_a_step_without_being_in_it_is_caught() {
     assert!(mentions(&scenario, &record, "rank 1: was handed a step that it is not in"));
 }
 
+#[test]
+fn only_followers_may_be_left_out_for_a_short_delay_and_only_if_they_were_late() {
+    let keys = "transactions = true\nmax_missing = 1";
+    for (followers, called, passes) in [(true, 3.3, true), (true, 3.1, false), (false, 3.3, false)]
+    {
+        let scenario = scenario(&format!("{keys}\nfollowers = {followers}"));
+        let mut record = run(&scenario, |number, rank| number >= 3 && rank == 2);
+        commit_all(&mut record);
+        let late =
+            Call { number: 3, called, returned: None, answer: None, ..record.calls[2].clone() };
+        record.calls.push(late);
+        assert_eq!(broken(&scenario, &record).is_empty(), passes);
+        assert_eq!(mentions(&scenario, &record, "step 3 lacks healthy ranks 2"), !passes);
+    }
+}
+
 /// An honest transactional run, with one rank a replica, in which rank 2 dies.
 fn transactions() -> (Scenario, Record) {
     let keys = "transactions = true\nexpect = 'survivors'\nmax_missing = 1";
     let scenario = scenario(&format!("{keys}\n{KILL}"));
     let mut record = run(&scenario, |number, rank| number > 1 && rank == 2);
     record.intervals.push(interval(0, 1.7, f64::INFINITY));
-    let mut folds: Vec<_> = (0..6).map(|_| Fold::new()).collect();
+    commit_all(&mut record);
+    (scenario, record)
+}
+
+/// Gives each call its commit, with the fold of all steps so far.
+fn commit_all(record: &mut Record) {
+    let (mut fold, mut folded) = (Fold::new(), None);
     for &Call { rank, number: step, called: at, ref answer, .. } in &record.calls {
         let Answer { period, missing, .. } = *answer.as_ref().unwrap();
-        folds[rank].add(&record.periods[period]);
-        let state = folds[rank].checksum();
+        if folded.replace(step) != Some(step) {
+            fold.add(&record.periods[period]);
+        }
+        let state = fold.checksum();
         record.commits.push(Commit { rank, step, missing, healed: false, voted: at, at, state });
     }
-    (scenario, record)
 }
 
 #[test]
