@@ -111,6 +111,7 @@ impl<D: Driver> Client<D> {
     pub fn begin_replay(&mut self) -> (Label, D::Output) {
         self.following.hook_of = Some(self.standing.incarnation());
         self.participant.begin_replay();
+        self.saves.applied_in = None;
         self.following.given.take().expect("the wait has just asked for a replay")
     }
 
@@ -123,6 +124,9 @@ impl<D: Driver> Client<D> {
         self.participant.replayed(to);
         self.blocks.reach(to.count);
         self.saves.waiting_since = None;
+        if self.saves.applied_in.take().is_some() {
+            self.saves.updated_to = Some(to);
+        }
         // Otherwise the agent that gave the item is gone, and the next is offered the new state.
         if self.following.hook_of.take() == Some(self.standing.incarnation()) {
             self.request(Request::Feed(FeedRequest::Replayed(to)));

@@ -288,7 +288,7 @@ impl<D: Driver> Client<D> {
         self.saves.also_saves = Some(place);
     }
 
-    /// Such a program's `load` has applied all of the state, so it can save that before any commit.
+    /// Such a program's `load` or replay has applied all of the state, so it can save that before any commit.
     pub fn allow_save_of_loaded(&mut self) {
         self.saves.applied_in = Some(self.blocks.latest);
     }

@@ -120,6 +120,7 @@ class Following:
                 self._shared.load(state, self._computed())
             if not position.job and self._digest() == digest:
                 self.on_replayed()
+                self._attempts.comm._native.allow_save_of_loaded()
                 return
             cause = "the result differs, so the script changes weights outside the default update"
         except Exception as error:

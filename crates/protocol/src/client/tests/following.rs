@@ -139,6 +139,25 @@ fn replays_move_the_state_on_and_postpone_the_timeout() {
 }
 
 #[test]
+fn a_program_that_saves_only_on_entry_saves_a_replayed_state_if_it_says_that_it_can() {
+    for is_whole in [false, true] {
+        let mut rank = Rank::follower(1);
+        rank.client.save_only_on_entry();
+        rank.client.allow_save_of_loaded();
+        let mut entering = rank.ask_to_enter();
+        assert_eq!(rank.need(&mut entering), None);
+        rank.hear(Notice::Feed(FeedNotice::Replay(label(Item::Snapshot, 9), ())));
+        assert_eq!(rank.need(&mut entering), Some(Need::Replay));
+        rank.client.begin_replay();
+        if is_whole {
+            rank.client.allow_save_of_loaded();
+        }
+        rank.client.handle_replayed(state(9));
+        assert_eq!(rank.client.whole_state(), is_whole.then_some(state(9)));
+    }
+}
+
+#[test]
 fn a_record_of_another_state_is_never_applied() {
     let mut rank = Rank::follower(1);
     let mut entering = rank.ask_to_enter();
