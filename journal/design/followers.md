@@ -8,20 +8,23 @@ That makes a drop cheap, so it can come after a fraction of a step. Commit, cuts
 
 ## What it gains
 
-*Goodput* is the replicas' committed iterations, each worth a healthy one's 5.97 s, over the replicas' time. These are real processes in the lab, one run each, on 32 cores at a load of 50 to 70.
-The first build had records, snapshots and the grace, and none of [the lab's three corrections](#what-the-design-had-wrong).
+[The manual](../../docs/performance.md#goodput) has the goodput of each case, and [a page of measurements](../measurements/goodput.md) has every run, before and after [the corrections](#what-the-design-had-wrong).
+The goals are met for the hard case, for a kill every 60 s or 8 s, and for a slow NIC. **They are missed for late ranks (0.84 for 0.90), a kill every 10 s (0.73 for 0.75), and a pause inside a sum.**
+A return stops the others for 0.5 s, the time of one record, where a heal took 3.7 s.
 
-| case | 22c44a5d | first build | goal |
+These two traces were drawn after the last change. In each of 25 iterations of 6 s, each of 16 replicas is late with a chance of 5%. Each pair ran side by side at 57d55ba2, once, on 32 cores at a load of 80 to 90.
+They are `scenarios/goodput/late-ranks.toml` with those events, and with `followers = false` for the first column.
+
+| late by | without followers | with | the model's guess, for 20 replicas |
 |---|---|---|---|
-| one rank of 20 is 2 to 5 s late | 0.68 | 0.73, and 0.61 in another run | 0.90 |
-| slow NICs and late ranks, two pauses of 30 s and two kills | 0.72 | 0.82 | 0.82 |
-| a kill every 60 s | 0.89 | 0.94 | 0.94 |
-| every 10 s | 0.42 | 0.68 | 0.75 |
-| every 8 s | 0.34 | 0.77 | 0.72 |
-| a host's only NIC is slow, with `max_slowdown` | 0.36 | 0.69 | 0.80 |
-| a killed host returns on a link at a twentieth | no commit for 90 s | 0.92 | 0.70 |
+| 2 to 5 s | 0.78 | 0.82 | 0.71, and 0.84 |
+| 0.1 to 1 s | 0.97 | **0.94, a loss** | 0.94, and 0.91 |
 
-A return stops the others for 0.5 s, the time of one record, where a heal took 3.7 s. [The runs with those corrections](../measurements/goodput.md) give 0.84 for the first row, 0.73 for a kill every 10 s, and 0.86 for the slow NIC.
+**What stands in the way.** In those runs a drop cost all replicas 0.9 to 1.1 s, of which the grace is 0.56. The rest is the time until the late rank's host knows that most have called, the view change, and the sums that begin again. It has not been timed in parts.
+The return then costs 0.5 s more. So a rank that is late by less than 2 s is cheaper to wait for, but nobody knows in advance how late it will be.
+Passing each bucket on as it is summed would hide the return, and [the model](#how-the-grace-was-chosen) gives that 0.01 to 0.02.
+
+[The feed](followers-feed.md) and [the hooks](followers-hooks.md) have pages of their own.
 
 ## The rules, as built
 
@@ -31,7 +34,7 @@ Paths are under `crates/protocol/src`.
 
 1. **Wait for as long as leaving would cost** (`stragglers/grace.rs`). A rank that can follow is dropped once it has held up a step across replicas for the *grace*: 1.5 x T / R, where T is the median time of its host's last three iterations, and R counts the present replicas.
    The grace is at least 250 ms, so that a starved host stays in, and at most `patience`. Its clock starts when most ranks have called. While it may be running, hosts scan and gossip ten times in a grace.
-   A rank that copies its state for a checkpoint or a snapshot gets `patience`.
+   A rank gets `patience` if it copies its state for a checkpoint or a snapshot, or if fewer than two other replicas hold the state.
 2. **If the attempt can't be carried over, add what it has taken so far.** That is so once the rank has had a result across replicas, or if its last body read the members before any.
 3. **The drop is an ordinary view change,** within `max_missing`, and never of a shard's last holder. The attempt is carried over. So that no other shard has ended a sum by then, a rank that can follow makes one barrier with its replica
    before its attempt's first call across replicas (`client/barriers.rs`). Followers that have asked to return meanwhile are left for the commit (`Change::put_off_returns`).
@@ -47,7 +50,7 @@ Paths are under `crates/protocol/src`.
 
 ### Returning
 
-10. **A dropped rank asks to return** once its state is the one that the job's open iteration began from (`node/following.rs`). It is admitted at that iteration's commit.
+10. **A dropped rank asks to return** once its state is the one that the job's open iteration began from (`node/following.rs`). It is admitted at that iteration's commit, or at once if a rank that the job can't spare has held that up for `patience`.
     It also asks after it has replayed 16 records in a row, and for `patience`, and at once if the job is stalled or waits for a silent host that it could do without if the rank were in.
     If its host has stepped out under `max_slowdown`, its last record must also have come about as quickly as the keeper's sums went.
 11. **It is admitted as empty,** but the view lists it as `following` (`view/replicas.rs`), so no donor sends it the state. It replays the last record before its body runs, and its grace is longer by the time that this took.
@@ -61,10 +64,12 @@ Paths are under `crates/protocol/src`.
 
 ## What the design had wrong
 
-The model below was checked before any code was written, and no rule that guards safety had to change. All of these are about time, which it lacks.
+The model below was checked before any code was written. It has no clocks, and it never kills a shard's last holder. All of these lay outside it.
 
 | found by | what happened | the rule now |
 |---|---|---|
+| an independent check | **The state was lost.** Of two replicas, one was 2 s late and was left out, and the other was killed 0.3 s later. Without followers that job finishes. Every promise held, since the dead rank was the only holder, but the grace had made it so. | 1 |
+| an independent check | A replica that is always later than the grace is in no commit, so a loop that went on until nobody was missing never ended. | None: the guide says so, and ends with empty iterations |
 | the lab | The view that dropped a late rank also admitted a follower that was waiting for the commit. Such a view can't carry the attempt over, so all computed again: 12 s for 6. The model of goodput had treated the two as independent. | 3 |
 | the lab | The grace needed three whole iterations, so a short job waited in full for its first late ranks. | It applies from the second commit on. |
 | the lab | A host that had stepped out as too slow came back untested, since it was current before it had fetched any record. It did so again after a minute. Each try cost all replicas 11 s. | 10, for up to ten minutes |
@@ -72,6 +77,7 @@ The model below was checked before any code was written, and no rule that guards
 | the simulator, 2 seeds in 3,000 | A follower asked each of 42 keepers for a snapshot, and each took an iteration to decline. | 14 |
 | reading | A checkpoint's writer is late by the time of its copy. Its drop makes the job save again, with another writer, who is dropped in turn. Donors of a snapshot would go the same way. | 1 |
 | reading | The others wait inside an iteration for a silent host, and can leave it out only once a newcomer is in. The newcomer waits for their snapshot. | 10 |
+| reading | While a follower was out, `max_missing` could not spare a second rank that hung, and the follower's return waited for a commit that never came. | 10 |
 | reading | The plan had every return wait for a quick fetch. A program whose records are larger than its sums would never have returned. | Only after a step out under `max_slowdown` |
 
 ## What was planned and not built
@@ -82,7 +88,7 @@ The model below was checked before any code was written, and no rule that guards
 | Deleting the stays of `max_slowdown`, and `HEALING_FACTOR` | Ranks without hooks and plain jobs need them. For followers, a measured fetch decides instead, and an iteration with a returner is no healing one. **So followers deleted nothing.** |
 | "Waiting for its own replica is no excuse" | The rank that is waited for is dropped by its own host, which takes the replica out. A replica that is slow throughout is waited for, as before. |
 | A longer `silence` in an attempt that can't be carried over | It would save a pause of 3.5 s in a sum, which still costs 8 s, but make a death there cost 11 s for 8. It belongs with repeated sums. |
-| Repeated sums after a loss | A kill or a pause *in* a sum still aborts the attempt. That is most of what frequent kills still cost. It changes no rule here, since a record is made only after the commit. |
+| Repeated sums after a loss | A kill or a pause *in* a sum still aborts the attempt, which costs all replicas about 5 s. It changes no rule here, since a record is made only after the commit. |
 
 **Plain jobs** could use the same keeper, with a world step's result and members as its record, kept by the agent with no hooks. A dropped rank's call for step s is answered from record s with `included` false, and its input is never read.
 It is admitted when its next call is for the view's cut, so call n always belongs to step n. `Gone` is `FellBehind`. This must be opt-in: released programs are promised that `included` is always true, and a plain rank catches up only if it skips work while it is behind.
@@ -111,9 +117,10 @@ It also lets a follower fetch a record before its commit, so passing buckets on 
 ## The simulator
 
 The family `followers` runs the real code with ranks that record and replay, under the faults of six other families. [Its README](../../testing/sim/README.md#followers) says what is checked.
-The first 6,000 seeds found no wrong state, three of the stalls above, and two gaps in the checker of causes: it did not know the clients' barriers, and it misjudged a replacement that waits for another paused host.
+The first 6,000 seeds found no wrong state, the two stalls above, and two gaps in the checker of causes: it did not know the clients' barriers, and it misjudged a replacement that waits for another paused host.
+At 57d55ba2, seeds 0 to 1,535 and 10,000 to 19,999 all pass. In the first sweep of 300, 177 runs replayed a record, 154 loaded a snapshot, 86 fell back on a heal, and 23 had a rank step out.
 
-Sixteen regression cases fix the circumstances of each rule. These mutations are each caught by one of them, or by a unit test of the gate:
+Eighteen regression cases fix the circumstances of each rule. These mutations are each caught by one of them, or by a unit test of the gate:
 
 | mutation | weakens |
 |---|---|
@@ -121,8 +128,9 @@ Sixteen regression cases fix the circumstances of each rule. These mutations are
 | `enter-before-catching-up`, `count-a-returner-as-current`, `keep-a-follower-current` | rule 11 |
 | `never-step-out` | rule 12 |
 | `load-an-older-snapshot` | rule 13 |
-| `follow-while-needed` | rule 10 |
-| `give-every-rank-a-grace` | rule 1 |
+| `follow-while-needed`, `keep-a-follower-out-for-a-hung-rank` | rule 10 |
+| `admit-a-follower-with-a-drop` | rule 3 |
+| `give-every-rank-a-grace`, `leave-a-single-copy`, `drop-a-donor-for-its-copy` | rule 1 |
 
 ## How the grace was chosen
 
