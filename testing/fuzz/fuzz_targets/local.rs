@@ -11,7 +11,7 @@ use driftsum_agent::memory::corruption::Damage;
 use driftsum_agent::ranks::RankConnection;
 use driftsum_ipc::{Segment, split};
 use driftsum_protocol::Memory;
-use driftsum_protocol::local::Request;
+use driftsum_protocol::local::{FeedRequest, Request};
 use rustix::net::{self, AddressFamily, SendAncillaryMessage, SendFlags, SocketFlags, SocketType};
 
 /// A proper segment's descriptor, and one that is no segment at all.
@@ -50,7 +50,10 @@ fn feed(datagrams: Vec<(bool, u8, &[u8])>) {
         let Ok(true) = connection.receiver.read() else { return };
         loop {
             match connection.next_request() {
-                Ok(Some(Request::Call { input, .. })) => {
+                Ok(Some(
+                    Request::Call { input, .. }
+                    | Request::Feed(FeedRequest::Offer { bytes: Some(input), .. }),
+                )) => {
                     let all = memory.read(&input, 0..memory.input_bytes(&input));
                     assert!(all.bytes().iter().all(|&byte| byte == 0));
                 }

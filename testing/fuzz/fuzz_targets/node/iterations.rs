@@ -79,10 +79,11 @@ pub fn play(job: &mut Job, Round { except, action }: Round) {
     job.deliver(300);
 }
 
-/// Also shows that this harness can commit an iteration.
-pub fn commit_one(job: &mut Job) {
+/// Commits an iteration without the ranks in the mask. Also shows that this harness can.
+pub fn commit_without(job: &mut Job, except: u8) {
+    let expected = job.commits + job.ranks - except.count_ones();
     for action in [Action::Enter, Action::Call { in_world: true, inside: true }, Action::Vote] {
-        play(job, Round { except: 0, action });
+        play(job, Round { except, action });
     }
-    assert_eq!(job.commits, job.ranks);
+    assert_eq!(job.commits, expected);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftsum_agent::memory::{Block, HostMemory, Input};
 use driftsum_agent::ranks::resolve;
 use driftsum_ipc::{Segment, Span};
-use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::local::{FeedNotice, Notice, Request};
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::*;
 use driftsum_simnet::{Loopback, Polled};
@@ -51,6 +51,8 @@ pub struct Job {
     /// The attempt that each rank last entered, and how often a rank has heard of a commit.
     pub entries: BTreeMap<Rank, iteration::Entry>,
     pub commits: u32,
+    /// The state that each rank has been sent a record or a snapshot of, until it answers.
+    pub replays: BTreeMap<Rank, StateName>,
 }
 
 impl Job {
@@ -89,6 +91,7 @@ impl Job {
             results: 0,
             entries,
             commits: 0,
+            replays: BTreeMap::new(),
         };
         if job.is_launched {
             (0..hosts).for_each(|host| job.restart_agent(host, false));
@@ -260,6 +263,9 @@ impl Job {
                 self.entries.insert(rank, entry);
             }
             Polled::Notify(_, Notice::Iteration(iteration::Notice::Committed)) => self.commits += 1,
+            Polled::Notify(rank, Notice::Feed(FeedNotice::Replay(label, _))) => {
+                self.replays.insert(rank, label.to);
+            }
             Polled::Notify(_, Notice::Done { outcome: Ok(_), .. }) => self.results += 1,
             Polled::Notify(..) | Polled::Handled => {}
         }

@@ -2,6 +2,7 @@
 //! for anything at all. Lying peers can spoil a sum, but no node may panic, hang or exhaust its memory.
 #![no_main]
 
+mod following;
 mod iterations;
 mod job;
 mod mutator;
@@ -42,6 +43,7 @@ enum Move<'a> {
         mask: u8,
     },
     Iteration(Round),
+    Following(following::Word),
     /// A rank sends whatever these bytes decode to.
     Request {
         rank: u8,
@@ -125,6 +127,7 @@ fn play(job: &mut Job, step: Move) {
             ranks_in(mask).for_each(|rank| job.request(rank, Request::Join(group.clone())));
         }
         Move::Iteration(round) => iterations::play(job, round),
+        Move::Following(word) => following::play(job, word),
         Move::Request { rank: who, bytes } => {
             let request = postcard::from_bytes::<Request<Span>>(bytes);
             request.into_iter().for_each(|request| job.request(rank(who), request));
@@ -231,9 +234,11 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, [bool; 4], Vec<Move>)| {
     let mut job = Job::new(u32::from(max_missing % 3), replica_size, in_racks, is_launched);
     if has_started {
         warm_up(&mut job);
-        replica_size.inspect(|_| iterations::commit_one(&mut job));
+        replica_size.inspect(|_| iterations::commit_without(&mut job, 0));
         if has_formed_again && replica_size.is_some() {
             form_again(&mut job);
+        } else if replica_size == Some(1) && max_missing % 3 == 2 {
+            following::leave_one_behind(&mut job);
         } else if in_racks {
             move_top_rows(&mut job);
         }
