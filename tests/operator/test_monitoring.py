@@ -121,6 +121,32 @@ def test_a_host_dies_and_its_replica_is_healed(launch):
     promtool("check", "metrics", text=page(port))
 
 
+def test_a_follower_is_shown_and_is_nothing_wrong(launch):
+    def follow(comm):
+        trainer = Trainer(comm)
+        comm.share_updates(lambda: trainer.gradient, lambda _: pytest.fail("nothing was missed"))
+
+    job, port = watched(launch, [[0], [1], [2]], replica_size=1, max_missing=1, patience=600)
+    job.run(follow)
+    job.run(lambda _: MEMORY.trainer.train(1))
+    job[2].kill()
+    job.run(lambda _: MEMORY.trainer.train(2), [0, 1])
+    job.restart(2)
+    job[2].run(follow)
+    job[2].start(lambda _: MEMORY.trainer.begin())
+    until_status(job, 0, "following +rank 2: fetching a snapshot", "wrong +nothing")
+    until(lambda: 'rank_following{job_name="llama",rank="2"} 1' in page(port, "/metrics/job"))
+
+    # Its donor copies the state as it next enters, and it is admitted only at the commit.
+    until(lambda: status(job)["followers"] == [{"rank": 2, "stage": "snapshot"}])
+    job.run(lambda _: MEMORY.trainer.begin(), [0, 1])
+    until_status(job, 0, "following +rank 2: up to date", "missing rank 2", "wrong +nothing")
+    loaded = 'loaded_snapshots_total{job_name="llama",host="2"} 1'
+    until(lambda: loaded in page(port, "/metrics/job"))
+    samples = metrics(port)
+    assert samples['backlog_bytes host="0"'] > 0 and samples["heals_total"] == 0
+
+
 def test_a_slow_heal_is_lost_time(launch):
     def train(comm):
         trainer = Trainer(comm)
