@@ -30,3 +30,31 @@ So buffers, modes, schedulers, scalers and sharded tensors travel by the code th
 - **A loop's end waits for a follower.** Otherwise a rank that was 300 ms late in one of the last two iterations would lack the final state.
 - **A replay counts as a heal** in `Position.heals`. The rules for `break` and for votes on a difference ask whether a rank has moved on without its body, and not how.
 - **Iteration 0 has no record,** since its body spreads the first replica's weights.
+
+## What it gains under `Replica`
+
+[followers-hooks.py](followers-hooks.py) has 8 replicas on one machine's processors, with 100 MB of gradients and bodies of 3 s. A rank is 6 s late in every fourth iteration.
+This is one run of each, at a load of about 70 on 32 cores, with no healthy control. Its other cases have not been run.
+
+| | batches a second | an iteration with a late rank | the others |
+|---|---|---|---|
+| `follow=False` | 1.55 | 9.5 to 9.6 s | 3.5 to 4.1 s |
+| `follow=True` | 1.61 | 4.7 to 5.0 s | 4.0 to 4.9 s |
+
+**The long waits are gone, but the gain is within the noise.** The late replica missed three iterations each time, and every iteration took about 0.7 s longer while records were made.
+That time has not been broken down. The digest of this state takes 0.07 to 0.09 s by itself. The rest may be the record's copy into fresh pages, which all replicas make at once on this one machine.
+Next: time those, let only some replicas keep records, and reuse a segment once the agent has returned it.
+
+## Why `follow` is off by default
+
+[The patch](followers-hooks.patch) turns it on. **The tests have not been run with it.** Three things stand in the way:
+
+- A follower runs no `on_commit`. A script that saves from rank 0 at round numbers would miss saves whenever that rank was 250 ms late, where today it takes `patience`.
+- Many tests give a long `patience` so that a busy machine drops nobody, and then assert who was present. Each would need `follow=False`, and no longer test the default.
+- The figures above show no clear gain yet.
+
+## What failed
+
+The lab's test of followers in chaos passed once before the short grace existed, and failed under load afterwards: a healthy replica was later than the grace, and the lab called that a fault.
+The test was first eased to ignore all complaints about absence, which a second reader rejected. The lab now checks that a replica was late, and that each struck rank comes back.
+The test still ignores "lacks healthy ranks", so only the simulator bounds false drops.

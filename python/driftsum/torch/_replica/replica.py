@@ -104,7 +104,8 @@ class Replica:
         on_commit: Callable[[Commit], object] | None = None,
         partial_sums: bool = False,
         # Off, since with it a rank that is a little late skips `on_commit`, which released scripts
-        # may count on. For what it gains, see journal/design/followers-hooks.md.
+        # may count on. Turn it on if small replicas are often late or lost: they then stop nobody.
+        # See journal/design/followers-hooks.md.
         follow: bool = False,
         compare_every: int = 200,
         check_loader: bool = True,
