@@ -56,11 +56,14 @@ The guide now ends a job with empty iterations, as `Replica` does by itself, and
 | 0e003ff6, 60f0fbf2 | Stricter, or only new checks. The second changes a workload after a failure, but keeps its limits, and must now meet its fault. |
 | 54d68f45, e25947a8 | The same seven mutations, by reading. They were not run. |
 | c310ba46, 61b411b0, 6135c92f | The same assertions, with an earlier fault and a longer `patience`, a third rank, or a wait for the test's own set-up. |
+| def3bf64 | More checks. The new family draws other jobs, and its usual shares of bad endings were recorded anew: one rose, and two fell. |
 | c8042d8d | It keeps open stalls in view, and guards no promise. Seeds run as before. |
 | 3d2be475, 01bfdae5 | As strict for the new rules. **Narrower** in one way: the test that a starved processor hides no slow path now starts from a finished figure of lag, so it no longer tests how those waits are left out. |
 | d997f759, 1bbd8fe5 | Unchanged for programs without hooks. With hooks, any lateness of 188 ms justifies a drop, so only the regression cases would notice a grace that is too short. |
 | f8615bf4 | Old scenarios run as before. The new test excuses every drop of a healthy rank, and would pass with no replay. |
-| 799f39d3 | **Weaker**: that test was eased after it had failed under load. It still finds a wrong sum or state, but would now pass if no follower ever returned. Only `test_followers.py` and the simulator hold that. |
+| 799f39d3 | **Weaker**: that test was eased after it had failed under load. It still finds a wrong sum or state, but would now pass if no follower ever returned. d8e7943d replaces it. |
+| d8e7943d | Stricter than that: a rank must return, and a new test shows a return by records alone. The lab now checks that a dropped follower was late, but both tests still excuse that finding. Scenarios without followers are judged as before. |
+| fcc1dfac | **Weaker** in effect: a workload was changed after a failure. Its seed and assertions are the same and the reason is sound, but by its author's count one seed in four fails it, on either transport. |
 | 9a5f7a11 | **Weaker**, with the promise. And a rank that has once been hurried is excused for the rest of its life, and not only until its next commit. |
 | 19668bcc | **Weaker**: a checker was changed after a seed had failed. The excuse needs two live hosts that spares replace in one view, and the reason is sound. But a host that has been heard again for 11 s may then lose its place, and no test bounds that time. |
 
