@@ -134,3 +134,5 @@ The questions, each written before its run:
    128 machines have 11 rows and 16 sets. Old and new take turns there, since speeds vary between runs.
 2. It lost, since starved hosts received too much. Do the rules for silent peers and for a starved host's inward speed mend that? 96 machines have enough starved ones.
 3. Waits were then level, but more bytes were sent and some were dropped. Does that end if a host's inward speed is no longer tied to its outward speed, or with half as much in flight for pauses?
+4. At full size, how far from the limit are both shapes now, and does the new transport hold there, with 44 neighbours and up to 495 peers a host? What do a crash and a freeze cost?
+   Only the full size has the worst of 500 hosts. It gets 3 cores a machine, as 22c44a5d had.
