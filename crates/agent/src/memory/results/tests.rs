@@ -160,12 +160,23 @@ fn any_move() -> impl Strategy<Value = Move> {
     ]
 }
 
+/// `spawn` may return while the child still shows this process's far larger mappings, so this waits for its first output.
+fn process_with_addresses(bytes: u64) -> std::process::Child {
+    use std::process::{Command, Stdio};
+
+    use rustix::process::{Resource, Rlimit, prlimit};
+    let mut command = Command::new("sh");
+    command.args(["-c", "echo; exec sleep 600"]).stdout(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+    prlimit(Some(Pid::from_child(&child)), Resource::As, limit).unwrap();
+    child
+}
+
 #[test]
 fn results_fit_the_addresses_that_a_rank_has_left_or_are_refused() {
-    use rustix::process::{Resource, Rlimit, prlimit};
-    let mut rank = std::process::Command::new("sleep").arg("600").spawn().unwrap();
-    let limit = Rlimit { current: Some(256 * MIB), maximum: Some(256 * MIB) };
-    prlimit(Some(Pid::from_child(&rank)), Resource::As, limit).unwrap();
+    let mut rank = process_with_addresses(256 * MIB);
     let mut results =
         Results { readers: vec![(0, Pid::from_child(&rank))], ..results(|| u64::MAX) };
     let (too_large, fitting) = (results.allocate(512 * MIB), results.allocate(64 * MIB));
@@ -176,10 +187,7 @@ fn results_fit_the_addresses_that_a_rank_has_left_or_are_refused() {
 
 #[test]
 fn no_result_of_a_rank_lies_in_an_arena_that_is_too_large_for_it() {
-    use rustix::process::{Resource, Rlimit, prlimit};
-    let mut rank = std::process::Command::new("sleep").arg("600").spawn().unwrap();
-    let limit = Rlimit { current: Some(256 * MIB), maximum: Some(256 * MIB) };
-    prlimit(Some(Pid::from_child(&rank)), Resource::As, limit).unwrap();
+    let mut rank = process_with_addresses(256 * MIB);
     let mut results =
         Results { readers: vec![(0, Pid::from_child(&rank))], ..results(|| u64::MAX) };
     let mut arena_of = |bytes, is_own: bool| {
