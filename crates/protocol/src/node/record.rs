@@ -73,7 +73,7 @@ impl<M: Memory> Node<M> {
         use iteration::Request::{Enter, Vote};
         let is_in_attempt = || self.ranks.get(rank).is_some_and(|it| it.gate.iteration().is_some());
         let event = match request {
-            Request::Call { .. } => Event::Called,
+            Request::Call { group, .. } => Event::Called(*group),
             Request::Iteration(Enter) => Event::Waits,
             // A vote for an attempt that has ended gets no answer.
             Request::Iteration(Vote) if is_in_attempt() => Event::Waits,

@@ -56,8 +56,13 @@ impl Draft {
             *self.culprits.entry((cause, who)).or_default() += idle_s;
         }
         if let Some(group) = group {
-            *self.groups.entry(group.base()).or_default() += s;
+            self.add_group(group, s);
         }
+    }
+
+    /// Waits are only sampled, so a group is also added at each call, or a quick call's entry would name none.
+    pub fn add_group(&mut self, group: GroupId, s: f64) {
+        *self.groups.entry(group.base()).or_default() += s;
     }
 
     /// With when the last of them was sent, and received.

@@ -83,7 +83,7 @@ pub(crate) trait Scene {
 pub(crate) enum Event {
     /// The job runs, or the rank has begun a new incarnation.
     Ready,
-    Called,
+    Called(GroupId),
     /// A call is answered. In a plain job, this is its number.
     Answered(Option<Step>),
     /// It has voted, or has asked to enter an iteration.
@@ -233,10 +233,11 @@ impl Recorder {
         self.in_calls -= usize::from(caller.is_in_call());
         let entry = &mut self.draft.entry;
         match event {
-            Event::Called => {
+            Event::Called(group) => {
                 caller.unanswered += 1;
                 (entry.calls, entry.last_call) = (entry.calls + 1, Some(now.as_secs_f64()));
                 self.draft.begin(now.as_secs_f64());
+                self.draft.add_group(group, 0.0);
             }
             Event::Answered(_) => {
                 // An answer may have been queued for the rank's last incarnation.

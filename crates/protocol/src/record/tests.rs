@@ -87,9 +87,9 @@ fn an_iteration_is_one_entry_with_each_wait_put_down_to_its_cause() {
     host.both(Event::Waits);
     host.both(Event::Released(None));
     host.sleep(3000);
-    host.tell(0, Event::Called);
+    host.tell(0, Event::Called(GroupId::WORLD));
     host.wait(500, Cause::LocalRank, Some(Who::Rank(1)));
-    host.tell(1, Event::Called);
+    host.tell(1, Event::Called(GroupId::WORLD));
     host.wait(2000, Cause::Sending, None);
     host.scene.moved = [Moved { sent: 100, received: 0 }; 2];
     host.wait(700, Cause::Peer, Some(Who::Host(7)));
@@ -126,7 +126,7 @@ fn only_idle_time_is_blamed_on_others_and_work_between_calls_counts_for_nothing(
         stolen: Duration::from_millis(stolen),
     };
     host.work(1000, usage([900, 0, 0]));
-    host.both(Event::Called);
+    host.both(Event::Called(GroupId::WORLD));
     host.work(1000, usage([100, 200, 300]));
     host.both(Event::Answered(Some(0)));
     let entry = &host.entries()[0];
@@ -139,7 +139,7 @@ fn only_idle_time_is_blamed_on_others_and_work_between_calls_counts_for_nothing(
 fn a_nic_that_moves_little_is_blamed_for_what_it_cost_unless_it_never_moved_anything() {
     let culprits = [0, 10, 90].map(|sent| {
         let mut host = Host::new();
-        host.both(Event::Called);
+        host.both(Event::Called(GroupId::WORLD));
         host.scene.moved = [100, sent].map(|sent| Moved { sent, received: 0 });
         host.wait(1000, Cause::Sending, None);
         culprits_ms(&host.entries()[0])
@@ -150,7 +150,7 @@ fn a_nic_that_moves_little_is_blamed_for_what_it_cost_unless_it_never_moved_anyt
 #[test]
 fn a_step_that_is_stuck_shows_as_an_open_entry() {
     let mut host = Host::new();
-    host.both(Event::Called);
+    host.both(Event::Called(GroupId::WORLD));
     for waited in [5000, 10_000] {
         host.sleep(5000);
         let [entry] = &host.entries()[..] else { panic!("there is one entry") };
@@ -164,7 +164,7 @@ fn small_calls_share_entries_and_samples_and_the_oldest_entries_go() {
     let mut host = Host::new();
     for step in 0..100_000 {
         host.sleep(1);
-        host.both(Event::Called);
+        host.both(Event::Called(GroupId::WORLD));
         host.sleep(1);
         host.both(Event::Answered(Some(step)));
     }
@@ -178,9 +178,9 @@ fn small_calls_share_entries_and_samples_and_the_oldest_entries_go() {
 #[test]
 fn a_call_that_is_never_answered_does_not_keep_a_plain_job_in_one_entry() {
     let mut host = Host::new();
-    host.tell(0, Event::Called);
+    host.tell(0, Event::Called(GroupId::WORLD));
     for step in 0..150 {
-        host.tell(1, Event::Called);
+        host.tell(1, Event::Called(GroupId::WORLD));
         host.sleep(1000);
         host.tell(1, Event::Answered(Some(step)));
     }
@@ -199,7 +199,7 @@ proptest! {
             host.work(1 << log >> 1, Usage { computing: used, run_queue: used / 3, stolen: used / 2 });
             host.scene.moved[rank as usize].sent += used_ms;
             match kind {
-                0 | 1 => host.tell(rank, Event::Called),
+                0 | 1 => host.tell(rank, Event::Called(GroupId::WORLD)),
                 2 => host.tell(rank, Event::Answered(Some(0).filter(|_| log == 0))),
                 3 => host.tell(rank, Event::Waits),
                 4 => host.tell(rank, Event::Released(Some(0).filter(|_| log == 0))),
