@@ -136,3 +136,82 @@ The questions, each written before its run:
 3. Waits were then level, but more bytes were sent and some were dropped. Does that end if a host's inward speed is no longer tied to its outward speed, or with half as much in flight for pauses?
 4. At full size, how far from the limit are both shapes now, and does the new transport hold there, with 44 neighbours and up to 495 peers a host? What do a crash and a freeze cost?
    Only the full size has the worst of 500 hosts. It gets 3 cores a machine, as 22c44a5d had.
+
+### At full size
+
+3,968 ranks ran on 496 machines of 3 cores and 12 GB, since 512 can't be had. *Lanes* is 57d55ba2, with the old transport. *Ways* is 759ccd02, of [the new one](../design/ways.md), which was not yet on the main branch.
+Each row is one step, each shape ran once with each transport, in turn, and **no sum was wrong.** A job took at most 5.4 GB of a machine, of which the agent's heap had up to 0.6.
+
+| bare TCP just before, Mbit/s each way | the rails | the median host | the slowest tenth | the slowest | the limit that gives, s |
+|---|---|---|---|---|---|
+| one group: lanes; ways | 500 | 472; 485 | 408; 453 | 205; 184 | 10.9; 12.2 |
+| sharded: lanes; ways | 1,000 | 949; 944 | 747; 698 | 363; 221 | 49.4; 81.2 |
+
+The slowest of 496 samples of 6 s is a kind limit: a host is seldom that starved for a whole step. So all rows below use the stricter of each pair, and some steps still beat it. Read the floors too.
+
+| step | wait | floor | floors | limits | has sent all | has received all | has committed | bytes over ideal |
+|---|---|---|---|---|---|---|---|---|
+| **lanes,** one group, first | 14.9 | 4.5 | 3.33 | 1.36 | 14.2, 14.5, 14.7 | 14.5, 14.6, 14.7 | 14.7, 14.8, 14.9 | 1.09 |
+| healthy | 12.5 | 8.6 | 1.45 | 1.14 | 11.7, 11.8, 12.3 | 11.7, 11.8, 12.3 | 12.2, 12.2, 12.5 | 1.04 |
+| moving | 12.1 | 8.2 | 1.49 | 1.11 | 10.7, 11.0, 12.0 | 11.0, 11.0, 12.0 | 12.1, 12.1, 12.1 | 1.05 |
+| moving | 11.6 | 8.2 | 1.42 | 1.06 | 10.9, 11.0, 11.4 | 11.0, 11.0, 11.4 | 11.5, 11.5, 11.6 | 1.05 |
+| moving | 10.9 | 8.2 | 1.34 | 1.00 | 10.5, 10.6, 10.7 | 10.6, 10.6, 10.7 | 10.8, 10.8, 10.9 | 1.05 |
+| sharded, first | 67.8 | 27.9 | 2.43 | **1.37** | 40.8, 56.7, 67.5 | 40.8, 56.7, 67.5 | 67.7, 67.7, 67.8 | 1.05 |
+| moving | 96.8 | 34.2 | 2.83 | **1.96** | 53.3, 77.8, 96.5 | 52.6, 77.8, 96.5 | 96.6, 96.6, 96.8 | 1.07 |
+| **ways,** one group, first | 17.2 | 8.6 | 2.02 | 1.57 | 16.5, 16.8, 17.0 | 16.8, 16.9, 17.0 | 17.0, 17.1, 17.2 | 1.06 |
+| healthy | 10.7 | 8.7 | 1.23 | 0.98 | 9.8, 10.0, 10.5 | 10.0, 10.0, 10.5 | 10.5, 10.6, 10.7 | 1.03 |
+| moving | 10.8 | 8.2 | 1.33 | 0.99 | 8.7, 9.8, 10.7 | 8.7, 9.3, 10.7 | 10.7, 10.7, 10.8 | 1.06 |
+| moving | 9.5 | 8.2 | 1.17 | 0.87 | 8.8, 9.2, 9.3 | 8.8, 9.0, 9.3 | 9.3, 9.3, 9.5 | 1.04 |
+| moving | 9.8 | 8.2 | 1.20 | 0.89 | 8.9, 9.4, 9.7 | 8.9, 9.1, 9.7 | 9.7, 9.7, 9.8 | 1.05 |
+| sharded, first | 56.1 | 21.8 | 2.58 | 1.14 | 32.5, 44.3, 55.6 | 32.2, 44.2, 55.5 | 55.9, 55.9, 56.1 | 1.08 |
+| moving | 61.7 | 34.2 | 1.80 | 1.25 | 42.7, 49.2, 61.2 | 42.6, 49.0, 61.2 | 61.4, 61.6, 61.7 | 1.11 |
+
+Until 90% had received all, in per cent. The last seven columns are the agents' own records.
+
+| step | processors: agent, ranks, kernel, stolen | NICs busy | sending or receiving | computing | waiting for a processor | stolen | for a peer | for a rank | for the commit |
+|---|---|---|---|---|---|---|---|---|---|
+| lanes, one group, first | 8, 11, 16, 18 | 45 | 15 | 22 | 8 | 5 | 47 | 3 | 1 |
+| the worst moving step | 12, 2, 21, 21 | 72 | 29 | 28 | 13 | 5 | 23 | 1 | 1 |
+| sharded, moving | 9, 3, 21, 13 | 42 | 19 | 28 | 10 | 4 | 2 | 0 | 37 |
+| ways, one group, first | 9, 13, 18, 15 | 55 | 18 | 22 | 9 | 4 | 43 | 3 | 1 |
+| the worst moving step | 14, 2, 24, 17 | 82 | 40 | 29 | 15 | 4 | 6 | 1 | 5 |
+| sharded, moving | 13, 3, 28, 16 | 68 | 26 | 39 | 15 | 5 | 1 | 0 | 15 |
+
+**Why the last were last.**
+
+- **Sharded, with lanes: one starved host, and no better than 22c44a5d.** The last had 57% stolen. It moved 2.3 GB each way, where its least is 2.24, but with its NICs only 19% busy. Windows of a few milliseconds run dry in each of its pauses.
+  With ways, the last starved host had 58% stolen and kept its NICs 43% busy. That is one run of each, so part of the difference may be the machines' own.
+- **One group: starved hosts too.** With lanes, one of the last two had 48 to 69% stolen in every step. With ways the last were as often hosts with little stolen, and we did not trace those.
+- **The first step: page faults in the ranks,** which use 11 to 13% of the processors there and 2% later. [The timeline's picture](../../docs/operate/timeline.md#the-page), of 128 machines, shows the rest waiting meanwhile.
+
+| with lanes | |
+|---|---|
+| 4 KiB with the vote, 30 steps: the median; the slowest | 0.28 s; 0.99 s. 22c44a5d took 0.67 and 3.2 |
+| a bare tree of messages, 30 rounds | 0.14 s; 0.25 s, so that is 2.1 and 4.0 trees |
+| 5 MB a rank and 6 s of computing: from one commit to the next | 8.7 to 8.8 s |
+| the same when a host crashes in the sums; when one freezes there | 18.4 s; 18.8 s, since all compute again |
+
+In that last job, the struck hosts were not started again, so their two replicas stayed out. **Those 976 ranks did not hear that the job had finished,** and waited until the tool ended them.
+On 8 local hosts they do hear, as on 22c44a5d. The tool kills each machine's agent as soon as its own ranks have left, which may be the cause. We did not trace it.
+
+### Getting there
+
+The new transport first lost on these machines, for reasons that neither the lab nor the simulator had shown. Each pair of builds took turns on one cluster. Waits are in seconds, without first steps, beside those of b10ca6cf.
+
+| build, and machines | one group | sharded, 16 or 24 buckets | sharded bytes over ideal | what we found |
+|---|---|---|---|---|
+| the prototype, on 128 | 10.8 to 13.8, for 9.1 to 11.9 | 20 to 27, for 16 to 30 | 1.04 to 1.06, for 1.03 | A starved host received up to 1,720 MB, where 690 would do. It had shed no duties |
+| its gauges count waits for a thread, on 96 | 10.2 to 11.8, for 9.7 to 11.8 | 8.8 to 12.7, for 9.4 to 14.7 | 1.06 to 1.11, for 1.03 to 1.04 | Tying the inward speed to the outward one sent more bytes |
+| without that tie, on 80 | 8.8 to 9.6, for 8.6 to 9.1 | 6.3 to 6.7, for 6.2 to 8.2 | 1.04 to 1.06, for 1.01 to 1.02 | Agents used 15% more processor time |
+
+- My first guess for the starved host was duplicates, and my second was relays. The agents' counters refuted both: 0.6% of frames were repeated, and 0.3% relayed.
+- With one connection a lane, the prototype was no quicker, and its first step once took 38 s. With no allowance for pauses it sent more bytes. Half of that allowance changed nothing.
+- Three more ablations were lost, since I gave the cluster back while they were still to run.
+- These three clusters cost 140 core-hours, and the full size 460.
+
+### What stands in the way
+
+1. Sharded steps on starved hosts need the new transport.
+2. The first step: let a first large call go without its undo copy, and touch those pages while the ranks compute. Not built.
+3. A loss in the sums costs a whole iteration, until the sums alone are repeated.
+4. Small steps wait for the commit for over half of their time.
