@@ -10,7 +10,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import MEMORY, data, pause, until
+from harness import MEMORY, data, pause, until, until_stopped
 from training import SIZE, Trainer, assert_same_state
 
 import driftsum
@@ -132,13 +132,14 @@ def test_a_late_rank_replays_what_it_has_missed_and_costs_the_others_no_body(
 def test_a_paused_host_replays_what_it_has_missed(launch, tmp_path, size):
     class Paused(Held):
         def meet_fault(self, number):
-            if not (self.folder / "gone on").exists():
+            if not (self.folder / "agent").exists():
                 pause(self.comm.agent_pid)
                 (self.folder / "agent").write_text(str(self.comm.agent_pid))
                 os.kill(os.getpid(), signal.SIGSTOP)
 
     job = start(launch, Paused, tmp_path, size)
     until((tmp_path / "gone on").exists)
+    until_stopped(job[3 * size - 1].process.pid)
     os.kill(int((tmp_path / "agent").read_text()), signal.SIGCONT)
     job[3 * size - 1].resume()
     assert_followed(job, size)

@@ -173,6 +173,7 @@ def test_a_standby_is_no_rank_until_it_takes_over_and_then_is_like_a_cold_one(jo
         found = set(having("environ", job.mark, mark))
         assert ranks <= found and found.isdisjoint(job.standbys())
     assert set(having("cmdline", b"train")).isdisjoint(job.standbys())
+    job.until(lambda: min(map(job.log().count, ["the helper runs", "the site runs"])) >= 2)
     assert job.log().count("the helper runs") == job.log().count("the site runs") == 2
 
     job.kill(0, 0)

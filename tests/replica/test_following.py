@@ -11,7 +11,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from harness import HANG_SECONDS, MEMORY, pause, until  # noqa: E402
+from harness import HANG_SECONDS, MEMORY, pause, until, until_stopped  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
@@ -130,6 +130,7 @@ def test_a_paused_host_takes_no_state(launch, tmp_path, shards):
     job = start(launch, shards)
     job.start(lambda _: train(tmp_path, shards, stop))
     late(tmp_path)()
+    until_stopped(job[3 * shards - 1].process.pid)
     os.kill(int((tmp_path / "agent").read_text()), signal.SIGCONT)
     job[3 * shards - 1].resume()
     own = same_bits(job.results(), shards)
