@@ -68,3 +68,10 @@ The guide now ends a job with empty iterations, as `Replica` does by itself, and
 | 19668bcc | **Weaker**: a checker was changed after a seed had failed. The excuse needs two live hosts that spares replace in one view, and the reason is sound. But a host that has been heard again for 11 s may then lose its place, and no test bounds that time. |
 
 Merges were not read.
+
+## A further reading
+
+Another reader went through the changes that this check's author had not read, or had written.
+
+- **d8e7943d is weaker than what stood before 799f39d3.** In the lab's chaos test of followers, a healthy replica that is dropped and never returns now passes. It should flag any absence that lasts to the end and has no fault. That is still to do.
+- 60f0fbf2 is stricter, and 6135c92f and the wait for a stand-in rank's mappings are as strict. A third reader found that 6bc8ee2c changes only a mutation's context.
