@@ -103,3 +103,10 @@ The rule now allows for the bytes. Rank 13 was then first in both runs, with 7.4
 
 Of these, only the chosen ones were built, so what I say of the others is judged from the same data. Reading 512 hosts' records of 64 steps (154 MB, copied from a real run on 128), and writing both files, took 4 s on a busy machine.
 The page was looked at in Chromium. **The trace has not been opened in Perfetto,** which could not be had here. It uses the same three kinds of event as the lab's trace.
+
+## A slow host that blamed its peers
+
+The test of a host whose NICs are all slow failed in 3 of 65 runs. That host's queues for most peers had emptied, so its record blamed the one that was left, though it moved bytes at its line's rate throughout.
+The links now keep the blame while the rate stays above two thirds of what it was with most queues busy. Its time for peers, over that for its links, went from 0.05 to 3.4 in 42 runs to 0.02 to 0.22 in 24.
+
+In one of those 24, on a busy machine, another host named the wrong peer first, and so the test failed. That is not traced.

@@ -75,4 +75,3 @@
 - [Many CUDA operations in flight used up the process's file descriptors](staging-runs-out-of-descriptors.md)
 - [An operation had no timeout while the caller's CUDA stream was stuck](stuck-stream-outlasts-the-timeout.md)
 - [`SyncBatchNorm` killed every survivor at the first fault](sync-batch-norm-kills-survivors.md)
-- [A host whose NICs are all slow may put its time down to peers](a-slow-host-may-blame-its-peers.md)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::entry::{Cause, Culprit, Entry, GroupTime, Moment, Span, Times, Who};
+use super::pace::Pace;
 use super::{Moved, Obstacle, SHORTEST_ENTRY};
 use crate::GroupId;
 
@@ -19,6 +20,7 @@ pub(super) struct Draft {
     pub entry: Entry,
     /// Whether `first_call` has come. Only from then on is time put down to causes.
     pub has_begun: bool,
+    pub pace: Pace,
     /// Each NIC's totals when the entry began.
     moved_before: Vec<Moved>,
     span: Span,

@@ -9,6 +9,7 @@
 
 mod draft;
 mod entry;
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -135,6 +136,8 @@ pub(crate) struct Recorder {
     last_sent: Time,
     last_received: Time,
     settled: Moved,
+    /// The totals at the last sample.
+    sampled: Moved,
     /// The time since the last sample that the draft has yet to be given: in calls, and outside them.
     owed: Duration,
     owed_outside: Duration,
@@ -163,6 +166,7 @@ impl Recorder {
             last_sent: now,
             last_received: now,
             settled: Moved::default(),
+            sampled: Moved::default(),
             owed: Duration::ZERO,
             owed_outside: Duration::ZERO,
             unsampled: Duration::ZERO,
@@ -308,7 +312,10 @@ impl Recorder {
             let whole = std::mem::take(&mut self.unsampled);
             let shares = std::mem::take(&mut self.busy).map(|it| it.div_duration_f64(whole));
             let is_moving = self.now < self.last_sent.max(self.last_received) + QUIET_AFTER;
-            self.sample = (scene.obstacle(is_moving), shares);
+            let Moved { sent, received } =
+                self.moved.since(std::mem::replace(&mut self.sampled, self.moved));
+            let obstacle = self.draft.pace.judge(scene.obstacle(is_moving), sent + received, whole);
+            self.sample = (obstacle, shares);
         } else if self.owed_outside < SHORTEST_ENTRY {
             return;
         }
