@@ -17,7 +17,8 @@ These fail at 0eaae3ed, and in the same way on d2df974d. We read each one's trac
 **Attempts.** No fix was built. Each would change who may form a view, and such changes have caused more bugs than these cost: see [the checks](../../checking/the-checks-of-0.2.0.md).
 Earlier seeds showed a spare that never took a dead host's place, and a hung rank on a spare that was never killed. Those seeds pass now, which may only mean that the timing has changed.
 
-**Test.** `testing/sim/tests/stalls.rs` passes for as long as five of these seeds fail.
+**Test.** `testing/sim/tests/stalls.rs` passes for as long as five of these seeds fail, each with one of 100 draws of its delays.
+On the new transport, 24007311135 passes with all of 40 draws. Nothing that we know of has fixed it, so the test has the other seed of its row.
 
 ## Two seeds that the checker calls a loss
 
