@@ -12,12 +12,12 @@ These fail at 0eaae3ed, and in the same way on d2df974d. We read each one's trac
 | 24007311135, 27000001821 | Hosts whose ranks have closed are killed, and the rest lack a quorum. So does this. |
 | 27007310618 | A plain job has lost two of four hosts. The other two install a view every 0.14 s, and never finish the open step. |
 | 28000710374 | The state is truly lost, and the others end. Hosts that were cut off then are not told. |
-| 28000733508 | A host is evicted 38 ms after a one-way cut of 15 s has ended. The checker finds no cause for it. |
+| 28000733508 | A host is evicted 38 ms after a one-way cut of 15 s has ended. The checker finds no cause for it. Since followers came, it passes with each of 100 draws of its delays. We have not traced why, and the checker of causes was loosened in 19668bcc, so it is not known to be fixed. |
 
 **Attempts.** No fix was built. Each would change who may form a view, and such changes have caused more bugs than these cost: see [the checks](../../checking/the-checks-of-0.2.0.md).
 Earlier seeds showed a spare that never took a dead host's place, and a hung rank on a spare that was never killed. Those seeds pass now, which may only mean that the timing has changed.
 
-**Test.** `testing/sim/tests/stalls.rs` passes for as long as five of these seeds fail, each with one of 100 draws of its delays.
+**Test.** `testing/sim/tests/stalls.rs` passes for as long as four of these seeds fail, each with one of 100 draws of its delays.
 On the new transport, 24007311135 passes with all of 40 draws. Nothing that we know of has fixed it, so the test has the other seed of its row.
 
 ## Two seeds that the checker calls a loss

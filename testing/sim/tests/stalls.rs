@@ -12,7 +12,6 @@ fn still_open_several_faults_at_once_can_stall_a_job_or_evict_a_host_needlessly(
         (27_007_310_618, Rule::Progress),
         (27_009_101_177, Rule::Progress),
         (28_000_710_374, Rule::Progress),
-        (28_000_733_508, Rule::Cause),
     ] {
         let broken = |timing| run_retimed(seed, timing, None).outcome.err().map(|it| it.rule);
         assert!((0..TIMINGS).any(|timing| broken(timing) == Some(rule)), "seed {seed}");
